@@ -84,7 +84,7 @@ func computeMeanRows(fleet *synthetic.Fleet) (rows [][]float32) {
 // listWeatherRows returns each day's forecast temperature, followed by its hourly irradiance.
 func listWeatherRows(fleet *synthetic.Fleet) (rows [][]float32) {
 	for index := range *dayCount {
-		day := fleet.Weather().Lookup(weather.DateOf(fleet.Date(index)))
+		day := fleet.GetWeather().FindDay(weather.ConvertToDate(fleet.GetDate(index)))
 		rows = append(rows, append([]float32{day.TemperatureC}, day.Irradiance[:]...))
 	}
 	return rows

@@ -38,7 +38,7 @@ type latticeContender struct {
 
 func (c *latticeContender) setUpKeys(availableHolders []int) error {
 	p, context := c.parameters, wire.Digest{}
-	c.sum, c.countSum = p.NewSum(), make([]byte, p.CountsSize())
+	c.sum, c.countSum = p.NewSum(), make([]byte, p.GetCountsSize())
 	pieces, commitments := make([][]byte, lattice.Threshold), make([][]byte, lattice.Threshold)
 	var shares [lattice.CommitteeSize][][]byte
 	for dealer := range pieces {
@@ -54,7 +54,7 @@ func (c *latticeContender) setUpKeys(availableHolders []int) error {
 		}
 		stop()
 		pieces[dealer], commitments[dealer] = deal.Piece, deal.Commitment
-		c.recordSize(dealSize, p.PieceSize()+p.DealCommitmentSize()+lattice.CommitteeSize*p.DealShareSize())
+		c.recordSize(dealSize, p.GetPieceSize()+p.GetDealCommitmentSize()+lattice.CommitteeSize*p.GetDealShareSize())
 	}
 
 	c.keyShares = map[int]*keyshare.KeyShare{}
@@ -103,7 +103,7 @@ func (c *latticeContender) checkBatch() error {
 		stop := c.startTimer(hashTime)
 		p.HashHeaders(upload)
 		stop()
-		if err := p.AddCounts(c.countSum, p.Counts(upload)); err != nil {
+		if err := p.AddCounts(c.countSum, p.GetCounts(upload)); err != nil {
 			return err
 		}
 		if err := c.hashSum.Add(c.batchHashes[index]); err != nil {

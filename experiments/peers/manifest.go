@@ -43,12 +43,12 @@ func newRound(authority *identity.Signer) (*protocol.Round, error) {
 	}
 	plan, err := policy.Plan(policy.Request{
 		MinRosterSize: rosterSize, MaxRosterSize: rosterSize, EligibleFraction: 1,
-		Recipe: trainingRecipe, ReceiptKey: authority.PublicKey(), Sequence: 1,
+		Recipe: trainingRecipe, ReceiptKey: authority.GetPublicKey(), Sequence: 1,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return protocol.NewRound(protocol.NewRoundID(plan.Sequence, 1), &policy.Task{Policy: plan}, authority.PublicKey())
+	return protocol.NewRound(protocol.NewRoundID(plan.Sequence, 1), &policy.Task{Policy: plan}, authority.GetPublicKey())
 }
 
 func newManifestFixture() (*manifestFixture, error) {
@@ -75,13 +75,13 @@ func newManifestFixture() (*manifestFixture, error) {
 			continue
 		}
 		keys := identity.NewMeterKeys(policy.NewSeed())
-		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
+		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.GetPublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
 		credential.Signature = authority.Sign(credential.ComputeDigest())
 		encrypted, err := countProver.Encrypt(countContext.HashContext(meterID), make([]int32, slotCount), policy.NewSeed())
 		if err != nil {
 			return nil, err
 		}
-		record := &protocol.Record{MeterID: meterID, HeaderHash: headerHash, Counts: append(make([]byte, parameters.CountsSize()), encrypted...)}
+		record := &protocol.Record{MeterID: meterID, HeaderHash: headerHash, Counts: append(make([]byte, parameters.GetCountsSize()), encrypted...)}
 		record.Signature = keys.Signer.Sign(round.HashRecord(f.header.CertificateDigest, record))
 		f.entries = append(f.entries, protocol.RangeEntry{Index: len(f.entries), RosterEntry: protocol.RosterEntry{Credential: credential, Record: record}})
 		if len(f.votes) < voteCount {
@@ -96,7 +96,7 @@ func newManifestFixture() (*manifestFixture, error) {
 
 func (f *manifestFixture) addVoteIfDrawn(keys *identity.MeterKeys, credential identity.Credential) {
 	plan := &f.round.Task.Policy
-	if role := plan.DrawRole(keys.VRF.Evaluate(plan.SortitionInput(f.round.ID.Number()))); role.Kind == policy.RoleVerifier {
+	if role := plan.DrawRole(keys.VRF.Evaluate(plan.GetSortitionInput(f.round.ID.GetNumber()))); role.Kind == policy.RoleVerifier {
 		f.votes = append(f.votes, f.round.NewVote(keys, credential, f.header.CertificateDigest))
 		f.voteRoles = append(f.voteRoles, role)
 	}

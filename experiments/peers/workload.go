@@ -56,7 +56,7 @@ func newWorkload(o options) (*workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	spec := manifest.round.Task.Policy.LatticeSpec(rosterSize)
+	spec := manifest.round.Task.Policy.GetLatticeSpec(rosterSize)
 	spec.Dimension = o.dimension
 	p, err := lattice.Derive(spec)
 	if err != nil {
@@ -65,7 +65,7 @@ func newWorkload(o options) (*workload, error) {
 	encrypt.NewEphemeral(p) // builds the tables that a process keeps across rounds
 
 	w := &workload{options: o, parameters: p, manifest: manifest}
-	w.totalBound = rosterSize*p.CoordinateBound() + int(tailFactor*p.NoiseSigma()*math.Sqrt(rosterSize))
+	w.totalBound = rosterSize*p.GetCoordinateBound() + int(tailFactor*p.GetNoiseSigma()*math.Sqrt(rosterSize))
 	w.bgvScheme, err = bgv.NewScheme(bgv.Config{
 		ValueCount: w.getValueCount(), TotalBound: w.totalBound, MaxContributorCount: rosterSize,
 		HolderCount: lattice.CommitteeSize, Threshold: lattice.Threshold,
@@ -78,8 +78,8 @@ func (w *workload) getValueCount() int { return slotCount * w.dimension }
 // newContribution returns a random update of nearly the clip norm. Group sizes halve from slot to slot.
 func (w *workload) newContribution() encrypt.Contribution {
 	p := w.parameters
-	values, bound := make([]int32, w.dimension), float64(p.CoordinateBound())
-	sigma, remainingSquare := float64(p.ClipNorm())/math.Sqrt(float64(w.dimension)), float64(p.ClipNorm()*p.ClipNorm())
+	values, bound := make([]int32, w.dimension), float64(p.GetCoordinateBound())
+	sigma, remainingSquare := float64(p.GetClipNorm())/math.Sqrt(float64(w.dimension)), float64(p.GetClipNorm()*p.GetClipNorm())
 	for index := range values {
 		value := max(-bound, min(bound, math.Round(sigma*rand.NormFloat64())))
 		if remainingSquare -= value * value; remainingSquare < 0 {

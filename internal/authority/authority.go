@@ -65,7 +65,7 @@ func parseKeyFile(data []byte) (*Authority, error) {
 		return nil, fmt.Errorf("parse root key: %w", err)
 	}
 	key, isEd25519 := parsedKey.(ed25519.PrivateKey)
-	if !isEd25519 || identity.PublicKey(key[ed25519.SeedSize:]) != trust.Key() {
+	if !isEd25519 || identity.PublicKey(key[ed25519.SeedSize:]) != trust.GetKey() {
 		return nil, errors.New("the root key does not match the root certificate")
 	}
 	receiptSeed, _ := identity.FindPEMBlock(data, identity.ReceiptKeyBlockType)
@@ -81,15 +81,15 @@ func parseKeyFile(data []byte) (*Authority, error) {
 	}, nil
 }
 
-// Trust returns the public root that all parties pin.
-func (a *Authority) Trust() *identity.Trust { return a.trust }
+// GetTrust returns the public root that all parties pin.
+func (a *Authority) GetTrust() *identity.Trust { return a.trust }
 
-// TrustPEM returns the root and the keyring as [identity.ParseTrust] reads them.
-func (a *Authority) TrustPEM() []byte { return a.trust.EncodePEM() }
+// GetTrustPEM returns the root and the keyring as [identity.ParseTrust] reads them.
+func (a *Authority) GetTrustPEM() []byte { return a.trust.EncodePEM() }
 
 // GetReceiptKey returns the value for [policy.Policy.ReceiptKey].
 func (a *Authority) GetReceiptKey() identity.PublicKey {
-	return identity.NewSigner(a.receiptSeed).PublicKey()
+	return identity.NewSigner(a.receiptSeed).GetPublicKey()
 }
 
 // Enroll signs a credential that is valid under every policy. It neither checks nor records anything:
@@ -170,7 +170,7 @@ func (a *Authority) SignTask(task policy.Task) (*policy.Task, error) {
 		task.Lease = policy.Lease{}
 	}
 	task.Sign(a.signer)
-	if err := task.Verify(a.trust.Key()); err != nil {
+	if err := task.Verify(a.trust.GetKey()); err != nil {
 		return nil, err
 	}
 	return &task, nil

@@ -94,7 +94,7 @@ func (a *Authority) parseOwnCertificate(nodeFile []byte) (*x509.Certificate, err
 	}
 	name := certificate.Subject.CommonName
 	if certificate.IsCA || certificate.CheckSignatureFrom(a.trust.GetCertificate()) != nil {
-		return nil, fmt.Errorf("certificate %q is not a server or operator of authority %v", name, a.trust.Key())
+		return nil, fmt.Errorf("certificate %q is not a server or operator of authority %v", name, a.trust.GetKey())
 	}
 	return certificate, nil
 }

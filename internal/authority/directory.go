@@ -64,7 +64,7 @@ func createOnFS(fileSystem vfs.FS, directory string) (*Authority, error) {
 		{enrollmentsFileName, encodeState(new(enrollmentList))},
 		{tasksFileName, encodeState(new(taskState))},
 		{keyFileName, keyFile},
-		{TrustFileName, authority.TrustPEM()},
+		{TrustFileName, authority.GetTrustPEM()},
 	}
 	// An interrupted call leaves a prefix of files. Any other file belongs to an authority that may be in use.
 	for len(files) > 0 {

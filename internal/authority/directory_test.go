@@ -50,7 +50,7 @@ func TestCreateCanBeRepeatedAfterKill(t *testing.T) {
 		_, createErr := Create(directory)
 		opened, openErr := Open(directory)
 		trustFile, readErr := os.ReadFile(filepath.Join(directory, TrustFileName))
-		if err := errors.Join(createErr, openErr, readErr); err != nil || !bytes.Equal(trustFile, opened.TrustPEM()) {
+		if err := errors.Join(createErr, openErr, readErr); err != nil || !bytes.Equal(trustFile, opened.GetTrustPEM()) {
 			t.Errorf("after a kill before %s: error is %v, expected a key and its trust file", name, err)
 		}
 	}

@@ -28,7 +28,7 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 		if err := checkNodeName(name); err != nil {
 			return err
 		}
-		added.RevokedNames = append(added.RevokedNames, newRevokedName(name, r.Trust().GetKeyring()))
+		added.RevokedNames = append(added.RevokedNames, newRevokedName(name, r.GetTrust().GetKeyring()))
 	}
 	return r.extendPublishableKeyring(&added, r.authority.receiptSeed)
 }
@@ -90,7 +90,7 @@ func (r *Registry) extendPublishableKeyring(added *identity.Keyring, receiptSeed
 
 // extendKeyring adds entries to the keyring, and raises the sequence of the revocation list that carries it.
 func (r *Registry) extendKeyring(added *identity.Keyring, receiptSeed [ed25519.SeedSize]byte) error {
-	next, err := r.authority.signKeyring(mergeKeyrings(r.Trust().GetKeyring(), added))
+	next, err := r.authority.signKeyring(mergeKeyrings(r.GetTrust().GetKeyring(), added))
 	if err != nil {
 		return err
 	}
@@ -142,11 +142,11 @@ func (a *Authority) signKeyring(keyring *identity.Keyring) (*Authority, error) {
 func (r *Registry) saveAuthority(next *Authority) error {
 	keyBlocks, err := encodeKeys(next.key, next.receiptSeed[:])
 	if err == nil {
-		err = r.writeFile(keyFileName, append(next.TrustPEM(), keyBlocks...))
+		err = r.writeFile(keyFileName, append(next.GetTrustPEM(), keyBlocks...))
 	}
 	if err != nil {
 		return err
 	}
 	r.authority = next
-	return r.writeFile(TrustFileName, next.TrustPEM())
+	return r.writeFile(TrustFileName, next.GetTrustPEM())
 }

@@ -16,7 +16,7 @@ import (
 // superseded that task. Without discardsRestrictions, the error may wrap [ErrRestrictionDiscarded].
 func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (isChanged bool, err error) {
 	var previous taskState
-	if err := cmp.Or(signed.Verify(r.Trust().Key()), r.loadState(tasksFileName, &previous)); err != nil {
+	if err := cmp.Or(signed.Verify(r.GetTrust().GetKey()), r.loadState(tasksFileName, &previous)); err != nil {
 		return false, err
 	}
 	var restrictionErr error
@@ -28,7 +28,7 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 		state.policy, state.lease, state.pilotMeters = new(signed.Policy), signed.Lease, signed.PilotMeters
 		state.restrictionID = previous.selectRestrictionID(signed)
 		state.history.addTaskAndPredecessors(signed)
-	case previous.isSuccessorOf(signed, r.Trust().GetKeyring()):
+	case previous.isSuccessorOf(signed, r.GetTrust().GetKeyring()):
 		return false, nil
 	case signed.Policy.BudgetEpoch > previous.policy.BudgetEpoch:
 		return false, fmt.Errorf("the directory has superseded task %d, which would reset every privacy budget, from epoch %d to %d; if the cluster "+
@@ -40,14 +40,14 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 	state.revocations.Sequence = max(state.revocations.Sequence, signed.Revocations.Sequence) + 1
 	state.revocations.MeterIDs = mergeMeterIDs(state.revocations.MeterIDs, signed.Revocations.MeterIDs)
 	// The directory's key prevails after its own rotation, even if the other branch has one too.
-	if !signed.Keyring.IsReceiptKeyRetired(r.authority.GetReceiptKey()) && !r.Trust().GetKeyring().IsReceiptKeyRetired(r.authority.GetReceiptKey()) {
+	if !signed.Keyring.IsReceiptKeyRetired(r.authority.GetReceiptKey()) && !r.GetTrust().GetKeyring().IsReceiptKeyRetired(r.authority.GetReceiptKey()) {
 		state.policy.ReceiptKey = r.authority.GetReceiptKey()
 	} else if signed.Keyring.IsReceiptKeyRetired(state.policy.ReceiptKey) {
 		state.policy.ReceiptKey = signed.Policy.ReceiptKey
 	}
 	next, err := r.authority.recoverKeyring(signed, state.policy.ReceiptKey)
 	if err == nil && !discardsRestrictions {
-		err = errors.Join(restrictionErr, previous.checkRetirementsKept(r.Trust().GetKeyring(), next.trust.GetKeyring()))
+		err = errors.Join(restrictionErr, previous.checkRetirementsKept(r.GetTrust().GetKeyring(), next.trust.GetKeyring()))
 	}
 	if err == nil {
 		err = r.renumberPolicy(&state, next.trust.GetKeyring(), previous.policy, &signed.Policy)
@@ -91,8 +91,8 @@ func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, p
 
 // RecoverKeyring merges the keyring of another copy's trust file into the directory's, and reports whether that changed.
 func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err error) {
-	own, other := r.Trust().GetKeyring(), trust.GetKeyring()
-	if trust.Key() != r.Trust().Key() {
+	own, other := r.GetTrust().GetKeyring(), trust.GetKeyring()
+	if trust.GetKey() != r.GetTrust().GetKey() {
 		return false, errors.New("the trust file has the root key of another authority")
 	} else if other.CheckSuccessor(own) == nil {
 		return false, nil

@@ -50,8 +50,8 @@ func (r *Registry) UndoTaskChanges() error {
 	return r.writeFile(tasksFileName, r.originalTasks)
 }
 
-// Trust returns the authority's public root.
-func (r *Registry) Trust() *identity.Trust { return r.authority.Trust() }
+// GetTrust returns the authority's public root.
+func (r *Registry) GetTrust() *identity.Trust { return r.authority.GetTrust() }
 
 // Close releases the directory.
 func (r *Registry) Close() error { return r.lock.Close() }

@@ -48,7 +48,7 @@ func newRequests(firstID identity.MeterID, count int) []Enrollment {
 	return mapInParallel(requests, func(request *Enrollment) Enrollment {
 		var seed [32]byte
 		binary.BigEndian.PutUint32(seed[:], uint32(request.MeterID))
-		request.Keys = identity.NewMeterKeys(seed).PublicKeys()
+		request.Keys = identity.NewMeterKeys(seed).GetPublicKeys()
 		return *request
 	})
 }
@@ -67,7 +67,7 @@ func TestCreateNeverReplacesAnAuthority(t *testing.T) {
 	expectError(t, err, keyFileName+" already exists")
 	opened := mustSucceed(Open(directory))
 	trust := mustSucceed(identity.LoadTrust(filepath.Join(directory, TrustFileName)))
-	if opened.Trust().Key() != created.Trust().Key() || trust.Key() != created.Trust().Key() || opened.GetReceiptKey() != created.GetReceiptKey() {
+	if opened.GetTrust().GetKey() != created.GetTrust().GetKey() || trust.GetKey() != created.GetTrust().GetKey() || opened.GetReceiptKey() != created.GetReceiptKey() {
 		t.Error("the directory does not hold the keys that Create returned")
 	}
 	if mode := mustSucceed(os.Stat(filepath.Join(directory, keyFileName))).Mode().Perm(); mode != 0o600 {
@@ -85,11 +85,11 @@ func TestInMemoryAuthoritySignsValidTasksOnly(t *testing.T) {
 	root, p := mustSucceed(New()), newPolicy(4, 1e-7)
 	p.ReceiptKey = root.GetReceiptKey()
 	task := mustSucceed(root.SignRevocations(mustSucceed(root.SignPolicy(p)), policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{5}}))
-	if err := task.Verify(root.Trust().Key()); err != nil || task.Policy != p || !task.Revocations.Contains(5) {
+	if err := task.Verify(root.GetTrust().GetKey()); err != nil || task.Policy != p || !task.Revocations.Contains(5) {
 		t.Errorf("task is %+v (error %v)", task, err)
 	}
 	credential := root.Enroll(5, newRequests(5, 1)[0].Keys, true)
-	if !credential.Verify(root.Trust().Key()) || !p.IsEligible(&credential) {
+	if !credential.Verify(root.GetTrust().GetKey()) || !p.IsEligible(&credential) {
 		t.Errorf("credential %+v is invalid or not eligible", credential)
 	}
 	p.NoiseMultiplier = 1

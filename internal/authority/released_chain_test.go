@@ -10,7 +10,7 @@ import (
 
 func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
-		released := mustSucceed(policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).Key()))
+		released := mustSucceed(policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).GetKey()))
 		// signInCopy extends the lease in a new copy of the directory, and returns the last of taskCount new tasks.
 		signInCopy := func(taskCount int) (task *policy.Task) {
 			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))

@@ -23,7 +23,7 @@ func TestReleasedDirectory(t *testing.T) {
 		summary, err := registry.Summarize()
 		releasedtest.Check(t, err)
 		release.CheckFields(t, "authority", releasedtest.Fields{
-			"rootKey": registry.Trust().Key(), "receiptKey": registry.authority.GetReceiptKey(),
+			"rootKey": registry.GetTrust().GetKey(), "receiptKey": registry.authority.GetReceiptKey(),
 			"tasks": tasks, "enrollments": enrollments, "summary": summary,
 		})
 	})
@@ -31,7 +31,7 @@ func TestReleasedDirectory(t *testing.T) {
 
 func TestReleasedTaskFile(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
-		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).Key())
+		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).GetKey())
 		releasedtest.Check(t, err)
 		release.CheckFields(t, "task", releasedtest.Fields{"task": task, "digest": task.ComputeDigest()})
 	})
@@ -60,7 +60,7 @@ func TestReleasedPilot(t *testing.T) {
 		defer registry.Close()
 		var tasks taskState
 		releasedtest.Check(t, registry.loadState(tasksFileName, &tasks))
-		task, err := policy.LoadTask(release.GetPath("pilot/"+TaskFileName), release.LoadTrust(t).Key())
+		task, err := policy.LoadTask(release.GetPath("pilot/"+TaskFileName), release.LoadTrust(t).GetKey())
 		releasedtest.Check(t, err)
 		release.CheckFields(t, "pilot", releasedtest.Fields{"tasks": tasks, "task": task, "digest": task.ComputeDigest()})
 	})
@@ -71,7 +71,7 @@ func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
 		registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
 		releasedtest.Check(t, err)
 		defer registry.Close()
-		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.Trust().Key())
+		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.GetTrust().GetKey())
 		releasedtest.Check(t, err)
 		releasedtest.Check(t, registry.ChangeLease(LeaseChange{AddedAddresses: []string{"new.example:1"}}))
 		if isChanged, err := registry.RecoverTask(task, false); isChanged || err != nil {

@@ -78,7 +78,7 @@ func (a *authorityCommands) newInitCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created authority %v.\nInstall %s on every meter and server. Keep the other files offline.\n",
-				root.Trust().Key(), filepath.Join(a.directory, authority.TrustFileName))
+				root.GetTrust().GetKey(), filepath.Join(a.directory, authority.TrustFileName))
 			return nil
 		},
 	}
@@ -94,9 +94,9 @@ func (a *authorityCommands) newShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			output, trust := command.OutOrStdout(), registry.Trust()
+			output, trust := command.OutOrStdout(), registry.GetTrust()
 			fmt.Fprintf(output, "Authority %v, valid until %s.\n%d meters enrolled: %d eligible, %d revoked.\n",
-				trust.Key(), trust.GetCertificate().NotAfter.Format(time.DateOnly),
+				trust.GetKey(), trust.GetCertificate().NotAfter.Format(time.DateOnly),
 				summary.EnrolledCount, summary.EligibleCount, summary.RevokedCount)
 			task, err := registry.GetCurrentTask()
 			if errors.Is(err, authority.ErrNoTask) {

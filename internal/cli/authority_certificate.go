@@ -30,7 +30,7 @@ func (a *authorityCommands) newIssueCommand(role identity.Role) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeNodeFile(command, root.Trust(), newFileFormat, cmp.Or(*outputPath, arguments[0]+".pem"), content)
+		return writeNodeFile(command, root.GetTrust(), newFileFormat, cmp.Or(*outputPath, arguments[0]+".pem"), content)
 	}
 	return command
 }
@@ -65,7 +65,7 @@ have expired; if it has not, it stays valid, so servers can be restarted one at 
 			return err
 		})}
 		for index, path := range paths {
-			if err := writeNodeFile(command, root.Trust(), format, path, contents[index]); err != nil {
+			if err := writeNodeFile(command, root.GetTrust(), format, path, contents[index]); err != nil {
 				return err
 			}
 		}
@@ -89,6 +89,6 @@ func writeNodeFile(command *cobra.Command, trust *identity.Trust, format outputf
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %v %s, valid until %s. The file contains a private key.\n",
-		path, node.Role(), node.GetName(), node.GetExpiry().Format(time.DateOnly))
+		path, node.GetRole(), node.GetName(), node.GetExpiry().Format(time.DateOnly))
 	return nil
 }

@@ -37,7 +37,7 @@ func TestRotationKeepsBudgetLeaseAndPilot(t *testing.T) {
 	s.expectSuccess("authority rotate-receipt-key", "Task 3", "budget epoch 1", "1 retired receipt keys")
 	s.expectSuccess("authority server a")
 	task := s.loadTask()
-	if key := task.Policy.ReceiptKey; key == first.Policy.ReceiptKey || key != s.loadNode("a.pem").ReceiptSigner().PublicKey() ||
+	if key := task.Policy.ReceiptKey; key == first.Policy.ReceiptKey || key != s.loadNode("a.pem").GetReceiptSigner().GetPublicKey() ||
 		task.Lease.ExpiryUnix != first.Lease.ExpiryUnix || !slices.Equal(task.PilotMeters, first.PilotMeters) {
 		t.Errorf("task is %+v, expected the new server's receipt key, and the lease and the meters of %+v", task, first)
 	}

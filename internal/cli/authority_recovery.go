@@ -84,7 +84,7 @@ func recoverFromFile(registry *authority.Registry, path string, discardsRestrict
 		}
 		return registry.RecoverKeyring(trust)
 	}
-	signed, err := policy.LoadTask(path, registry.Trust().Key())
+	signed, err := policy.LoadTask(path, registry.GetTrust().GetKey())
 	if err != nil {
 		return false, err
 	}

@@ -144,7 +144,7 @@ func recoverFromOlderCopy(t *testing.T, lostCommands, copyCommands []string, ext
 	for _, command := range copyCommands {
 		s.expectSuccess("authority " + command)
 	}
-	published, err := policy.LoadTask("lost/task.bin", s.loadTrust().Key())
+	published, err := policy.LoadTask("lost/task.bin", s.loadTrust().GetKey())
 	s.requireNoError(err)
 	refused := s.loadTask()
 	if protocol.CheckTaskPublication(published, refused) == nil {
@@ -242,7 +242,7 @@ func TestRecoverFromDiscardedTaskGrantsNoBudgetWithoutTheFlag(t *testing.T) {
 
 			s.expectSuccess("authority task policy.toml " + flag)
 			s.expectSuccess("authority recover discarded.bin")
-			discarded, err := policy.LoadTask("discarded.bin", s.loadTrust().Key())
+			discarded, err := policy.LoadTask("discarded.bin", s.loadTrust().GetKey())
 			s.requireNoError(err)
 			s.requireNoError(protocol.CheckTaskPublication(discarded, s.loadTask()))
 		})

@@ -91,7 +91,7 @@ func TestOverrideReplacesOnlyEarlierTasks(t *testing.T) {
 	s.requireNoError(os.CopyFS("later", os.DirFS("authority")))
 	for _, directory := range []string{"lost", "later"} {
 		s.expectSuccess("authority task lower.toml -d " + directory)
-		published, err := policy.LoadTask(directory+"/task.bin", s.loadTrust().Key())
+		published, err := policy.LoadTask(directory+"/task.bin", s.loadTrust().GetKey())
 		s.requireNoError(err)
 		s.expectSuccess("authority task policy.toml")
 		s.expectNoDescent(t, published)

@@ -27,14 +27,14 @@ func recoverTrustAfterLostRotation(t *testing.T) (s offlineSession, acceptsRetir
 	s.expectSuccess("authority rotate-receipt-key")
 	return s, func(task *policy.Task) bool {
 		receipt := protocol.Receipt{Round: protocol.NewRoundID(task.Policy.Sequence, 1)}
-		receipt.Signature = stolen.ReceiptSigner().Sign(receipt.ComputeDigest())
+		receipt.Signature = stolen.GetReceiptSigner().Sign(receipt.ComputeDigest())
 		return receipt.IsSignedUnder(task)
 	}
 }
 
 func TestRetiredKeyCoversNoTaskAfterTrustRecovery(t *testing.T) {
 	s, acceptsRetiredKey := recoverTrustAfterLostRotation(t)
-	pilot, err := policy.LoadTask("pilot.bin", s.loadTrust().Key())
+	pilot, err := policy.LoadTask("pilot.bin", s.loadTrust().GetKey())
 	s.requireNoError(err)
 	for _, command := range []string{"show", "lease", "task policy.toml"} {
 		s.expectSuccess("authority " + command)
@@ -79,7 +79,7 @@ func TestRecoveryExtendsARetiredKeyOnlyWithTheFlag(t *testing.T) {
 			}
 			s.expectRefusal("authority recover copy/task.bin", "valid up to task 3 instead of task 1")
 			s.expectSuccess("authority recover copy/task.bin --discard-restrictions")
-			recovered, err := policy.LoadTask("copy/task.bin", s.loadTrust().Key())
+			recovered, err := policy.LoadTask("copy/task.bin", s.loadTrust().GetKey())
 			s.requireNoError(err)
 			s.requireNoError(protocol.CheckTaskPublication(recovered, s.loadTask()))
 		})

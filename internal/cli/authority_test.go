@@ -91,7 +91,7 @@ func (s offlineSession) loadTrust() *identity.Trust {
 }
 
 func (s offlineSession) loadTask() *policy.Task {
-	task, err := policy.LoadTask("authority/task.bin", s.loadTrust().Key())
+	task, err := policy.LoadTask("authority/task.bin", s.loadTrust().GetKey())
 	s.requireNoError(err)
 	return task
 }
@@ -103,7 +103,7 @@ func (s offlineSession) loadNode(path string) *identity.Node {
 }
 
 func deriveEnrollmentKeys(id int) identity.PublicKeys {
-	return identity.NewMeterKeys([32]byte{byte(id), byte(id >> 8)}).PublicKeys()
+	return identity.NewMeterKeys([32]byte{byte(id), byte(id >> 8)}).GetPublicKeys()
 }
 
 // writeMeters writes an enrollment file for the IDs in [firstID, endID). Odd IDs are eligible.
@@ -146,7 +146,7 @@ func TestAuthorityEnrollsMeters(t *testing.T) {
 		s.requireNoError(wire.Unmarshal(encoded, &credential))
 		keys := identity.PublicKeys{SigningKey: credential.SigningKey, VRFKey: credential.VRFKey}
 		if row[0] != fmt.Sprint(id) || int(credential.MeterID) != id || keys != deriveEnrollmentKeys(id) ||
-			credential.Eligible != (id%2 == 1) || !credential.Verify(s.loadTrust().Key()) {
+			credential.Eligible != (id%2 == 1) || !credential.Verify(s.loadTrust().GetKey()) {
 			t.Errorf("row %q holds %+v", row[0], credential)
 		}
 	}
@@ -169,10 +169,10 @@ func TestAuthorityIssuesAndRenewsCertificates(t *testing.T) {
 	previous := s.loadNode("shard-0-a.pem")
 	s.expectSuccess("authority renew shard-0-a.pem operator.pem")
 	server, operator := s.loadNode("shard-0-a.pem"), s.loadNode("operator.pem")
-	if server.Role() != identity.RoleServer || operator.Role() != identity.RoleOperator || operator.GetName() != "alice" {
-		t.Errorf("renewal gave %v %s and %v %s", server.Role(), server.GetName(), operator.Role(), operator.GetName())
+	if server.GetRole() != identity.RoleServer || operator.GetRole() != identity.RoleOperator || operator.GetName() != "alice" {
+		t.Errorf("renewal gave %v %s and %v %s", server.GetRole(), server.GetName(), operator.GetRole(), operator.GetName())
 	}
-	if !server.GetExpiry().After(previous.GetExpiry()) || server.ReceiptSigner().PublicKey() != previous.ReceiptSigner().PublicKey() {
+	if !server.GetExpiry().After(previous.GetExpiry()) || server.GetReceiptSigner().GetPublicKey() != previous.GetReceiptSigner().GetPublicKey() {
 		t.Error("renewal did not extend the validity, or changed the receipt key")
 	}
 }
@@ -195,7 +195,7 @@ func TestAuthoritySignsTasksAndRevocations(t *testing.T) {
 		t.Errorf("a policy that fits the fleet printed %q", output)
 	}
 	first := s.loadTask()
-	if first.Policy.ReceiptKey != s.loadNode("a.pem").ReceiptSigner().PublicKey() {
+	if first.Policy.ReceiptKey != s.loadNode("a.pem").GetReceiptSigner().GetPublicKey() {
 		t.Error("the task's receipt key is not the server's")
 	}
 

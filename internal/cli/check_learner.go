@@ -71,7 +71,7 @@ A meter whose learner fails is charged for an empty update, so check the learner
 			norm = math.Hypot(norm, float64(value))
 		}
 		return program.PrintIfDone(command, nil, "The learner took %v of %v. It selected slot %d, with a loss of %.3g and a gradient norm of %.3g.",
-			time.Since(start).Round(time.Millisecond), *trainingTime, result.SlotIndex, recipe.DecodeLoss(result.Values[r.Dimension()-1]), norm)
+			time.Since(start).Round(time.Millisecond), *trainingTime, result.SlotIndex, recipe.DecodeLoss(result.Values[r.GetDimension()-1]), norm)
 	}
 	return command
 }

@@ -158,7 +158,7 @@ func openOrCreateLayout(command *cobra.Command, spec localcluster.Spec) (layout 
 func printLayout(output io.Writer, layout *localcluster.Layout) error {
 	table := newTable(output, "REPLICA\tPUBLIC ADDRESS\tPEER ADDRESS\tOPERATIONS ADDRESS\tCONFIGURATION")
 	for _, member := range layout.ListServers() {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name(), member.GetSelf().PublicAddress, member.GetSelf().PeerAddress, member.OperationsAddress, member.ConfigPath)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.GetName(), member.GetSelf().PublicAddress, member.GetSelf().PeerAddress, member.OperationsAddress, member.ConfigPath)
 	}
 	return table.Flush()
 }

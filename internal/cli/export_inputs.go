@@ -35,14 +35,14 @@ Each day's inputs describe the 28 days before it.`,
 		}
 		firstDayIndex, _ := home.SelectDays()
 		if flags.Changed("date") {
-			firstDayIndex = int(weather.DateOf(*firstDay) - weather.DateOf(home.Start))
+			firstDayIndex = int(weather.ConvertToDate(*firstDay) - weather.ConvertToDate(home.Start))
 		}
 		batch, err := onnx.BuildBatch(home.Hourly, series, firstDayIndex, *dayCount)
 		if err != nil {
 			return err
 		}
 		for _, date := range batch.Dates {
-			if series != nil && series.Lookup(date) == nil {
+			if series != nil && series.FindDay(date) == nil {
 				fmt.Fprintf(command.ErrOrStderr(), "warning: %s lacks %v, whose inputs come from the readings alone\n", files.weatherPath, date)
 			}
 		}

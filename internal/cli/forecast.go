@@ -125,7 +125,7 @@ func (o *forecastOptions) loadWeather(measured operator.Profiles, warnings io.Wr
 }
 
 func (o *forecastOptions) chooseDate(series *weather.Series, warnings io.Writer) weather.Date {
-	tomorrow := weather.DateOf(time.Now().In(cmp.Or(o.zone, time.Local))) + 1
+	tomorrow := weather.ConvertToDate(time.Now().In(cmp.Or(o.zone, time.Local))) + 1
 	if coverage := series.GetCoverage(); o.date == 0 && coverage.DayCount > 0 && coverage.Last < tomorrow {
 		fmt.Fprintf(warnings, "Warning: the weather ends before tomorrow, so the forecast is for its last day, %s.\n", coverage.Last)
 		return coverage.Last
@@ -145,22 +145,22 @@ func (o *forecastOptions) loadTotals(date weather.Date) ([]float32, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--total expects the columns timestamp and kwh: %w", err)
 	}
-	series := file.Hourly()
+	series := file.GetHourly()
 	if len(series) != 1 {
 		return nil, fmt.Errorf("--total %s has %d series, expected one with the sum of all homes", o.totalPath, len(series))
 	}
-	dayIndex := int(date - weather.DateOf(series[0].Start))
-	if dayIndex < 0 || dayIndex >= series[0].DayCount() {
+	dayIndex := int(date - weather.ConvertToDate(series[0].Start))
+	if dayIndex < 0 || dayIndex >= series[0].GetDayCount() {
 		return nil, fmt.Errorf("--total %s has no values on %s", o.totalPath, date)
 	}
-	return series[0].Day(dayIndex), nil
+	return series[0].GetDay(dayIndex), nil
 }
 
 // listHourStarts returns the full hours of a local day: 23 or 25 when the clocks change.
 func listHourStarts(date weather.Date, zone *time.Location) (starts []time.Time) {
 	const step, maxOffset = 15 * time.Minute, 24 * time.Hour
 	for offset := -maxOffset; offset < 2*maxOffset; offset += step {
-		if start := date.GetMidnight().Add(offset).In(zone); start.Minute() == 0 && weather.DateOf(start) == date {
+		if start := date.GetMidnight().Add(offset).In(zone); start.Minute() == 0 && weather.ConvertToDate(start) == date {
 			starts = append(starts, start)
 		}
 	}

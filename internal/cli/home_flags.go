@@ -50,5 +50,5 @@ func (f *homeFlags) loadHome(command *cobra.Command) (home *worker.Snapshot, ser
 // encodeWeather returns the weather that an operator would have published for the forecast of home.
 func encodeWeather(series *weather.Series, home *worker.Snapshot) []byte {
 	firstDayIndex, dayCount := home.SelectDays()
-	return series.TruncateAfter(weather.DateOf(home.Date(firstDayIndex + dayCount - 1))).Encode()
+	return series.TruncateAfter(weather.ConvertToDate(home.GetDate(firstDayIndex + dayCount - 1))).Encode()
 }

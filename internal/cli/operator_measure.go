@@ -139,6 +139,6 @@ func (d *dateValue) Set(text string) error {
 	if err != nil || day.Unix() <= 0 {
 		return errors.New("expected a date after 1970-01-01, in the form 2026-01-31")
 	}
-	*d = dateValue(weather.DateOf(day))
+	*d = dateValue(weather.ConvertToDate(day))
 	return nil
 }

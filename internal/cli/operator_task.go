@@ -48,7 +48,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		if command.Flags().Changed("restore") && *backupPath == "" {
 			return errors.New("--restore is empty, expected a backup file")
 		}
-		task, err := policy.LoadTask(arguments[0], client.Trust.Key())
+		task, err := policy.LoadTask(arguments[0], client.Trust.GetKey())
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ ones by date, so a daily job needs to send only the forecast. The last 400 days 
 		if err != nil {
 			return err
 		}
-		if err := series.CheckLastDate(weather.DateOf(time.Now())); err != nil {
+		if err := series.CheckLastDate(weather.ConvertToDate(time.Now())); err != nil {
 			return fmt.Errorf("weather file %s: %w", arguments[0], err)
 		}
 		printWeatherWarning(command.ErrOrStderr(), arguments[0], series)

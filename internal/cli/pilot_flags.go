@@ -61,7 +61,7 @@ func (f *pilotFlags) loadFiles(warnings io.Writer) ([]readings.Hourly, *weather.
 		}
 		printWeatherWarning(warnings, f.weatherPath, series)
 	}
-	return file.Hourly(), series, nil
+	return file.GetHourly(), series, nil
 }
 
 // loadWeather reads the weather in the homes' local time. Without --time-zone, the offsets of the readings define that.
@@ -69,10 +69,10 @@ func (f *pilotFlags) loadWeather(file *readings.File) (*weather.Series, error) {
 	if zone := f.readingsOptions.TimeZone; zone != nil {
 		return weather.Load(f.weatherPath, zone)
 	}
-	clock := weather.ReadingsClock{First: weather.DateOf(file.Hourly()[0].Start), HasSeveralOffsets: file.HasSeveralOffsets()}
-	for _, home := range file.Hourly() {
-		clock.First = min(clock.First, weather.DateOf(home.Start))
-		if last := weather.DateOf(home.Date(home.DayCount() - 1)); last > clock.Last {
+	clock := weather.ReadingsClock{First: weather.ConvertToDate(file.GetHourly()[0].Start), HasSeveralOffsets: file.HasSeveralOffsets()}
+	for _, home := range file.GetHourly() {
+		clock.First = min(clock.First, weather.ConvertToDate(home.Start))
+		if last := weather.ConvertToDate(home.GetDate(home.GetDayCount() - 1)); last > clock.Last {
 			clock.Last = last
 			_, clock.LastOffsetSeconds = home.Start.Zone()
 		}

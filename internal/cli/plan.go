@@ -120,7 +120,7 @@ func sizeWithModel(request sizing.Request, holidays calendar.Holidays) (*sizing.
 	if request.Policy.ProfileYears > 0 && !models.IsForecaster(request.Model.Name) {
 		return nil, errors.New("--profile-years needs the built-in forecaster, not --model-name")
 	}
-	report, err := sizing.Size(request)
+	report, err := sizing.SizePolicy(request)
 	if err == nil && models.IsForecaster(request.Model.Name) {
 		report.Policy.Recipe = models.ScaleRates(report.Policy.Recipe, models.ComputeRateFactor(request.FleetSize, models.TrainingDayCount))
 	}

@@ -218,7 +218,7 @@ func printHistoryTable(output io.Writer, history []control.RoundSummary) {
 			}
 			details = strings.Join(slots, ", ")
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", summary.Round.Sequence(), overview.FormatSummaryStep(summary), overview.FormatTime(summary.OpeningUnixNano),
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", summary.Round.GetSequence(), overview.FormatSummaryStep(summary), overview.FormatTime(summary.OpeningUnixNano),
 			summary.Outcome, overview.FormatDuration(summary), receipts, details)
 	}
 }

@@ -26,7 +26,7 @@ func runStatusWithSlowHistory(t *testing.T, flags string) (string, error) {
 	s.requireNoError(err)
 	node, err := identity.LoadNode("leader.pem", trust)
 	s.requireNoError(err)
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", node.PublicTLS())
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", node.NewPublicTLS())
 	s.requireNoError(err)
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		roundCount, _ := strconv.Atoi(path.Base(request.URL.Path))

@@ -70,7 +70,7 @@ func (s clusterSession) startServers(members ...*localcluster.Server) {
 		servers.Go(func() {
 			defer member.RemoveWitnessDirectory()
 			if err := server.Run(s.Context(), member.Config, server.NewEnvironment(slog.New(slog.DiscardHandler))); s.Context().Err() == nil {
-				s.Errorf("server %s stopped: %v", member.Name(), err)
+				s.Errorf("server %s stopped: %v", member.GetName(), err)
 			}
 		})
 	}

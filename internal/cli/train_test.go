@@ -27,9 +27,9 @@ func (s offlineSession) scoreModel(state *optimizer.State) float64 {
 	var total forecast.Errors
 	fleet := synthetic.NewFleet(99, 1, 60)
 	for id := range uint32(50) {
-		total.Merge(forecast.Score(set, fleet.Generate(synthetic.Home{MeterID: id, Profile: fleet.DrawProfile(id)}, 0, 60), fleet.Weather(), 40, 60))
+		total.Merge(forecast.Score(set, fleet.Generate(synthetic.Home{MeterID: id, Profile: fleet.DrawProfile(id)}, 0, 60), fleet.GetWeather(), 40, 60))
 	}
-	return total.MAE()
+	return total.ComputeMAE()
 }
 
 // startFromModels returns the error of the models with which the policy starts from modelsPath, relative to untrained ones.
@@ -113,7 +113,7 @@ func TestOneSlotPilotSeedsEightSlots(t *testing.T) {
 	expectError("--initial-models pilot.toml", "not a valid backup")
 	s.runCompleted("operator task second.bin --initial-models pilot.backup")
 	var seeded *control.Backup
-	for seeded == nil || seeded.Version.Sequence() < 2 {
+	for seeded == nil || seeded.Version.GetSequence() < 2 {
 		s.requireNoError(os.RemoveAll("models.backup"))
 		s.waitForBackup()
 		seeded, err = operator.LoadBackup("models.backup")

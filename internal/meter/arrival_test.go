@@ -59,7 +59,7 @@ func TestMetersThatStartTogetherSpreadTheirFirstConnections(t *testing.T) {
 			delays, spread := make([]time.Duration, meterCount), taskPolicy.ComputeFleetSpread(1)
 			for index := range delays {
 				config.Store, config.Keys = new(store.Memory), identity.NewMeterKeys([32]byte{byte(index)})
-				config.Credential = f.issuer.Enroll(identity.MeterID(index), config.Keys.PublicKeys(), false)
+				config.Credential = f.issuer.Enroll(identity.MeterID(index), config.Keys.GetPublicKeys(), false)
 				m, err := meter.New(config)
 				releasedtest.Check(t, err)
 				releasedtest.Check(t, m.InstallTask(wire.Marshal(f.task), new(protocol.Directory)))

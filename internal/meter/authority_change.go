@@ -31,11 +31,11 @@ func ChangeAuthority(storage store.Store, authority identity.PublicKey, credenti
 	if stored.NewestTask != nil && authority.Verify(stored.NewestTask.Policy.ComputeDigest(), stored.NewestTask.PolicySignature) {
 		return false, nil
 	}
-	if last := max(stored.Ledger.LastRound, stored.BundleVersion).Sequence(); task.Policy.Sequence <= last {
+	if last := max(stored.Ledger.LastRound, stored.BundleVersion).GetSequence(); task.Policy.Sequence <= last {
 		return false, fmt.Errorf("the new authority's task is %d, expected one above the meter's task %d, because model versions only rise: "+
 			"sign it again with --after-task %d", task.Policy.Sequence, last, last)
 	}
-	if stored.Task != nil && stored.BundleVersion.Sequence() == stored.Task.Policy.Sequence {
+	if stored.Task != nil && stored.BundleVersion.GetSequence() == stored.Task.Policy.Sequence {
 		if err := store.Save(storage, bundlePolicyName, &stored.Task.Policy); err != nil {
 			return false, err
 		}

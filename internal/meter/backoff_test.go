@@ -20,7 +20,7 @@ func TestBackoffExcludesTheTimeBetweenFailures(t *testing.T) {
 		releasedtest.Check(t, err)
 		keys := identity.NewMeterKeys([32]byte{})
 		m, err := meter.New(meter.Config{
-			Keys: keys, Credential: issuer.Enroll(7, keys.PublicKeys(), false), Trust: issuer.Trust(), Servers: []string{"shard.invalid:7400"}, Store: new(store.Memory),
+			Keys: keys, Credential: issuer.Enroll(7, keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: []string{"shard.invalid:7400"}, Store: new(store.Memory),
 		})
 		releasedtest.Check(t, err)
 		for index := range 2 {

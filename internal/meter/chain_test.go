@@ -33,7 +33,7 @@ func TestMeterRefusesATaskThatOmitsItsNewestOne(t *testing.T) {
 				task, err = issuer.SignTask(*task)
 				releasedtest.Check(t, err)
 				m, err := New(Config{
-					Keys: keys, Credential: issuer.Enroll(1, keys.PublicKeys(), false), Trust: issuer.Trust(), Servers: []string{"unused:1"}, Store: storage,
+					Keys: keys, Credential: issuer.Enroll(1, keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: []string{"unused:1"}, Store: storage,
 					Network: client.Options{Intercept: func(context.Context, *client.Request, client.Sender) (client.Response, error) {
 						return client.Response{Status: http.StatusOK, Body: wire.Marshal(task)}, nil
 					}},

@@ -57,7 +57,7 @@ func (m *Meter) loadRefusedTask() error {
 	if errors.Is(err, store.ErrDamaged) {
 		return nil // The configured servers announce it again.
 	} else if err == nil && isStored {
-		m.view.newestRefusedTask, err = m.config.Cache.verifyTask(encoded, m.config.Trust.Key())
+		m.view.newestRefusedTask, err = m.config.Cache.verifyTask(encoded, m.config.Trust.GetKey())
 	}
 	return err
 }

@@ -26,7 +26,7 @@ func (m *Meter) loadKeyring() error {
 		keyrings = append(keyrings, &m.view.task.Keyring)
 	}
 	for _, keyring := range keyrings {
-		if err := keyring.Verify(m.config.Trust.Key()); err != nil {
+		if err := keyring.Verify(m.config.Trust.GetKey()); err != nil {
 			return fmt.Errorf("the stored keyring: %w; %s", err, otherAuthorityRemedy)
 		}
 		if _, err := m.config.Trust.AdoptKeyring(keyring); err != nil && !errors.Is(err, identity.ErrKeyringOutdated) {

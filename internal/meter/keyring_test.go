@@ -18,8 +18,8 @@ func TestKeyringOfTheTrustFileSurvivesAnOlderFile(t *testing.T) {
 	releasedtest.Check(t, err)
 	defer registry.Close()
 	releasedtest.Check(t, registry.RotateReceiptKey())
-	config := Config{Keys: keys, Credential: issuer.Enroll(1, keys.PublicKeys(), false), Servers: []string{"unused:1"}, Store: new(store.Memory)}
-	for _, config.Trust = range []*identity.Trust{registry.Trust(), issuer.Trust()} {
+	config := Config{Keys: keys, Credential: issuer.Enroll(1, keys.GetPublicKeys(), false), Servers: []string{"unused:1"}, Store: new(store.Memory)}
+	for _, config.Trust = range []*identity.Trust{registry.GetTrust(), issuer.GetTrust()} {
 		m, err := New(config)
 		releasedtest.Check(t, err)
 		if actual := m.config.Trust.GetKeyring().Sequence; actual != 1 {

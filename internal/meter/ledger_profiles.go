@@ -21,7 +21,7 @@ func (l *Ledger) countReservedUploads(taskPolicy *policy.Policy) int {
 // chargeProfile counts an upload in a measurement round, or returns an error if the meter must not take part. The meter
 // has compared the round's time with its own clock.
 func (l *Ledger) chargeProfile(round protocol.RoundID, taskPolicy *policy.Policy) error {
-	roundTime, lastTime := taskPolicy.GetRoundTime(round.Number()), time.Unix(l.LastProfileUnix, 0).UTC()
+	roundTime, lastTime := taskPolicy.GetRoundTime(round.GetNumber()), time.Unix(l.LastProfileUnix, 0).UTC()
 	switch {
 	case l.ProfileCount > 0 && roundTime.Sub(lastTime) < measurement.MinInterval:
 		return fmt.Errorf("%w on %s", errAlreadyMeasured, lastTime.Format(time.DateOnly))

@@ -26,7 +26,7 @@ func TestLoadProfilesHaveReservedBudgetAndAreUploadedOnceAYear(t *testing.T) {
 		charged, err := ledger.charge(protocol.NewRoundID(taskPolicy.Sequence, number), &taskPolicy, true)
 		if err != nil {
 			return err
-		} else if charged.SpentRho > taskPolicy.ComputeBudget() || charged.LifetimeRho != ledger.LifetimeRho+taskPolicy.ParticipationCost() {
+		} else if charged.SpentRho > taskPolicy.ComputeBudget() || charged.LifetimeRho != ledger.LifetimeRho+taskPolicy.ComputeParticipationCost() {
 			t.Errorf("a profile has raised rho from %v to %v, of %v", ledger.SpentRho, charged.SpentRho, taskPolicy.ComputeBudget())
 		}
 		return store.Save(storage, ledgerName, &charged)

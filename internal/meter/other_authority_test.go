@@ -28,7 +28,7 @@ func TestStateOfAnotherAuthorityIsRefusedWithARemedy(t *testing.T) {
 	} {
 		storage := new(store.Memory)
 		releasedtest.Check(t, store.Save(storage, name, value))
-		_, err := New(Config{Keys: keys, Credential: issuer.Enroll(1, keys.PublicKeys(), false), Trust: issuer.Trust(), Servers: []string{"unused:1"}, Store: storage})
+		_, err := New(Config{Keys: keys, Credential: issuer.Enroll(1, keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: []string{"unused:1"}, Store: storage})
 		if err == nil || !strings.Contains(err.Error(), "is not signed by authority") || !strings.Contains(err.Error(), "meter change-authority") {
 			t.Errorf("%s: the error is %v, expected the cause and the remedy", name, err)
 		}
@@ -66,11 +66,11 @@ func (c *authorityChange) signTask(issuer *authority.Authority, sequence, budget
 }
 
 func (c *authorityChange) changeAuthority(storage store.Store, task *policy.Task) (bool, error) {
-	return ChangeAuthority(storage, c.second.Trust().Key(), new(c.second.Enroll(1, c.keys.PublicKeys(), false)), task)
+	return ChangeAuthority(storage, c.second.GetTrust().GetKey(), new(c.second.Enroll(1, c.keys.GetPublicKeys(), false)), task)
 }
 
 func (c *authorityChange) startMeter(issuer *authority.Authority) (*Meter, error) {
-	return New(Config{Keys: c.keys, Credential: issuer.Enroll(1, c.keys.PublicKeys(), false), Trust: issuer.Trust(), Servers: []string{"unused:1"}, Store: c.storage})
+	return New(Config{Keys: c.keys, Credential: issuer.Enroll(1, c.keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: []string{"unused:1"}, Store: c.storage})
 }
 
 // expectChange requires that the meter follows only the second authority, has no round secret, and can pay for two uploads of task.

@@ -21,10 +21,10 @@ var ErrWrongClock = errors.New("the meter's clock or the servers' is wrong")
 // checkVersionTime refuses a version of the meter's task that would make it skip future rounds, or disclose their tickets.
 func (m *Meter) checkVersionTime(version protocol.RoundID) error {
 	taskPolicy, now := &m.view.task.Policy, time.Now()
-	if !taskPolicy.HasClockNumbers() || version.Sequence() != taskPolicy.Sequence {
+	if !taskPolicy.HasClockNumbers() || version.GetSequence() != taskPolicy.Sequence {
 		return nil
 	}
-	if versionTime := taskPolicy.GetRoundTime(version.Number()); versionTime.Sub(now) > policy.MaxClockOffset {
+	if versionTime := taskPolicy.GetRoundTime(version.GetNumber()); versionTime.Sub(now) > policy.MaxClockOffset {
 		return fmt.Errorf("refusing bundle version %v, whose time %s is over %v after the clock's %s: %w",
 			version, versionTime.Format(time.RFC3339), policy.MaxClockOffset, now.UTC().Format(time.RFC3339), ErrWrongClock)
 	}
@@ -33,7 +33,7 @@ func (m *Meter) checkVersionTime(version protocol.RoundID) error {
 
 // isRoundCurrent reports whether the time of the round's number permits a check-in at startTime.
 func (p *participation) isRoundCurrent() bool {
-	return p.startTime.Sub(p.round.Task.Policy.GetRoundTime(p.round.ID.Number())).Abs() <= policy.MaxClockOffset
+	return p.startTime.Sub(p.round.Task.Policy.GetRoundTime(p.round.ID.GetNumber())).Abs() <= policy.MaxClockOffset
 }
 
 // hasWrongClock reports whether a replica of the shard proves that the clocks differ by over a minute. A round's number

@@ -51,9 +51,9 @@ func (m *Meter) isInSample(draw uint32) bool {
 // are times of the servers' clock.
 func (m *Meter) findSampledDraw(now, limit time.Time) (draw uint32, isFound bool) {
 	taskPolicy := &m.view.task.Policy
-	draw = max(taskPolicy.GetDrawAt(now.Add(-wakeGrace)), taskPolicy.GetDraw(m.announcement.Round.Number()))
-	if last := max(m.finishedRound, m.ledger.LastRound); last.Sequence() == taskPolicy.Sequence {
-		draw = max(draw, taskPolicy.GetDraw(last.Number())+1)
+	draw = max(taskPolicy.GetDrawAt(now.Add(-wakeGrace)), taskPolicy.GetDraw(m.announcement.Round.GetNumber()))
+	if last := max(m.finishedRound, m.ledger.LastRound); last.GetSequence() == taskPolicy.Sequence {
+		draw = max(draw, taskPolicy.GetDraw(last.GetNumber())+1)
 	}
 	for ; draw < taskPolicy.MaxRound && !taskPolicy.GetDrawTime(draw).After(limit); draw++ {
 		if m.isInSample(draw) {

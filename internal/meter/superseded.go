@@ -13,7 +13,7 @@ const bundlePolicyName = "bundle-policy"
 
 // saveBundlePolicy keeps the stored bundle usable after next has replaced its task.
 func (m *Meter) saveBundlePolicy(next *policy.Task) error {
-	if m.view.bundle == nil || m.view.version.Sequence() == next.Policy.Sequence {
+	if m.view.bundle == nil || m.view.version.GetSequence() == next.Policy.Sequence {
 		return nil
 	}
 	return store.Save(m.config.Store, bundlePolicyName, &m.view.task.Policy)

@@ -38,9 +38,9 @@ const (
 	linkTooSlow
 )
 
-// judgeLink returns the verdict for a meter whose transfers would take transferTime if all meters joined. turnPosition
+// classifyLink returns the verdict for a meter whose transfers would take transferTime if all meters joined. turnPosition
 // is the result of [participation.computeTurnPosition].
-func judgeLink(transferTime, window time.Duration, turnPosition float64) linkVerdict {
+func classifyLink(transferTime, window time.Duration, turnPosition float64) linkVerdict {
 	switch turnFraction := turnLoad * float64(window) / float64(transferTime); {
 	case transferTime <= window:
 		return linkSuffices
@@ -52,7 +52,7 @@ func judgeLink(transferTime, window time.Duration, turnPosition float64) linkVer
 	return linkAwaitsTurn
 }
 
-// computeTurnDelay returns the time from the opening of the uploads to the start of a turn. Its arguments are those of [judgeLink].
+// computeTurnDelay returns the time from the opening of the uploads to the start of a turn. Its arguments are those of [classifyLink].
 // A segment that served its meters in the order of their positions would reach this one after turnPosition * transferTime.
 func computeTurnDelay(transferTime, window time.Duration, turnPosition float64) time.Duration {
 	return time.Duration(max(turnPosition*float64(transferTime)-turnOverlap*float64(window), 0))
@@ -66,7 +66,7 @@ func (p *participation) waitForTurn(ctx context.Context) error {
 
 // estimateUploadTime returns the time that the ciphertext and its proof will take, from the download of key.
 func (p *participation) estimateUploadTime(key *verifiedKey) time.Duration {
-	uploadTime := p.device.Client.EstimateTransferTime(key.parameters.CiphertextSize() + key.statement.GetSizes().ProofSize)
+	uploadTime := p.device.Client.EstimateTransferTime(key.parameters.GetCiphertextSize() + key.statement.GetSizes().ProofSize)
 	if p.turnDelay > 0 {
 		return time.Duration(float64(uploadTime) / turnSpeedup)
 	}
@@ -78,7 +78,7 @@ func (p *participation) estimateUploadTime(key *verifiedKey) time.Duration {
 func (p *participation) computeTurnPosition() float64 {
 	roundIndex := p.view.bundle.Step
 	if p.view.bundle.IsMeasurement() { // those rounds have one step
-		roundIndex = p.round.Task.Policy.GetDraw(p.round.ID.Number())
+		roundIndex = p.round.Task.Policy.GetDraw(p.round.ID.GetNumber())
 	}
 	digest := wire.Hash("turn", &p.config.Credential.MeterID)
 	return math.Ldexp(float64(binary.BigEndian.Uint32(digest[:])+roundIndex*turnStride*(1<<32/turnPeriod)), -32)

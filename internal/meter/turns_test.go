@@ -21,7 +21,7 @@ func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
 			for id := range identity.MeterID(meterCount) {
 				p := participation{Meter: &Meter{config: Config{Credential: identity.Credential{MeterID: id}}}}
 				p.view.bundle = &verifiedBundle{Bundle: protocol.Bundle{Step: step}}
-				if judgeLink(transferTime, window, p.computeTurnPosition()) == linkHasTurn {
+				if classifyLink(transferTime, window, p.computeTurnPosition()) == linkHasTurn {
 					lastTurnSteps[id] = step
 					turnCount++
 				} else if step-lastTurnSteps[id] >= turnPeriod {
@@ -67,7 +67,7 @@ func TestTurnsNeedALongWindowAndAUsableLink(t *testing.T) {
 		{6 * time.Minute, 5 * time.Minute, linkTooSlow},
 		{time.Hour, 8 * time.Minute, linkTooSlow},
 	} {
-		if actual := judgeLink(test.transferTime, test.window, 0); actual != test.expected {
+		if actual := classifyLink(test.transferTime, test.window, 0); actual != test.expected {
 			t.Errorf("the verdict for %v in a window of %v is %d, expected %d", test.transferTime, test.window, actual, test.expected)
 		}
 	}

@@ -42,7 +42,7 @@ func (u *Uplink) getAge() time.Duration { return time.Since(time.Unix(u.StartUni
 // Only the window limits a meter that takes turns, because the phase waits for it. A new task gives every meter another try.
 func (l *Ledger) isUplinkTooSlow(round protocol.RoundID, size int, window time.Duration, takesTurns bool) bool {
 	u := l.Uplink
-	if u == nil || round.Sequence() != l.LastRound.Sequence() || u.getAge() >= maxUplinkAge {
+	if u == nil || round.GetSequence() != l.LastRound.GetSequence() || u.getAge() >= maxUplinkAge {
 		return false
 	}
 	uploadTime := u.ByteTime * time.Duration(size)

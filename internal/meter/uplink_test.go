@@ -27,9 +27,9 @@ func newTestTLS(t *testing.T) (serverTLS, clientTLS *tls.Config) {
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueServer("test")
 	releasedtest.Check(t, err)
-	node, err := identity.ParseNode(certificate, issuer.Trust())
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
 	releasedtest.Check(t, err)
-	return node.PublicTLS(), issuer.Trust().ClientTLS()
+	return node.NewPublicTLS(), issuer.GetTrust().NewClientTLS()
 }
 
 // newSlowSession returns a session whose server reads bytesPerSecond, and closes the connection after transferTime.

@@ -31,7 +31,7 @@ func expectBackupRound(t *testing.T, path string, expected uint32) {
 	t.Helper()
 	backup, err := LoadBackup(path)
 	releasedtest.Check(t, err)
-	if backup.Version.Number() != expected {
+	if backup.Version.GetNumber() != expected {
 		t.Errorf("%s has version %v, expected round %d", path, backup.Version, expected)
 	}
 }
@@ -89,7 +89,7 @@ func TestSaveBackupReplacesOnlyAnAncestor(t *testing.T) {
 		released, err := LoadBackup(path)
 		releasedtest.Check(t, err)
 		next := newBackup(t, 2, 1)
-		for _, next.Version = range []protocol.RoundID{released.Version, protocol.NewRoundID(released.Version.Sequence()+1, 77)} {
+		for _, next.Version = range []protocol.RoundID{released.Version, protocol.NewRoundID(released.Version.GetSequence()+1, 77)} {
 			expectRefusal(t, SaveBackup(t.Context(), path, next), "no record that its models")
 			expectRefusal(t, SaveBackup(t.Context(), path, next), "sign a new task with `blindcohort authority task`")
 		}

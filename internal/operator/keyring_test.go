@@ -25,15 +25,15 @@ func newUnreachableClient(t *testing.T) (*Client, *identity.Keyring) {
 	issuer, err := authority.Create("authority")
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueOperator("operator")
-	releasedtest.Check(t, errors.Join(err, os.WriteFile("operator.pem", certificate, 0o600), os.WriteFile("shared.pem", issuer.TrustPEM(), 0o600),
+	releasedtest.Check(t, errors.Join(err, os.WriteFile("operator.pem", certificate, 0o600), os.WriteFile("shared.pem", issuer.GetTrustPEM(), 0o600),
 		os.Chmod("shared.pem", 0o640), os.Symlink("shared.pem", "trust.pem")))
 	client, err := Connect(Settings{TrustPath: "trust.pem", CertificatePath: "operator.pem", CoordinatorAddresses: []string{"a.example:1"}})
 	releasedtest.Check(t, err)
-	client.control = control.NewClient(client.Trust.ClientTLS(), func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+	client.control = control.NewClient(client.Trust.NewClientTLS(), func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
 	registry, err := authority.OpenRegistry("authority")
 	releasedtest.Check(t, err)
 	releasedtest.Check(t, errors.Join(registry.RevokeCertificates(nil, []string{"a"}), registry.Close()))
-	return client, registry.Trust().GetKeyring()
+	return client, registry.GetTrust().GetKeyring()
 }
 
 func TestForcedKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {

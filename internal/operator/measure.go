@@ -40,7 +40,7 @@ func (c *Client) StartMeasurement(ctx context.Context, parameters profiles.Param
 	parameters.Holidays = forecaster.Holidays
 	parameters.HomeCount = cmp.Or(parameters.HomeCount, report.Policy.FleetSize)
 	if !report.IsMeasuring() {
-		if parameters.LastDay, err = chooseLastDay(parameters, report.Weather, weather.DateOf(time.Now())); err != nil {
+		if parameters.LastDay, err = chooseLastDay(parameters, report.Weather, weather.ConvertToDate(time.Now())); err != nil {
 			return err
 		}
 	}
@@ -59,7 +59,7 @@ func chooseLastDay(p profiles.Parameters, published *control.WeatherStatus, toda
 	if published == nil {
 		return cmp.Or(p.LastDay, today-1), nil
 	}
-	first, last := weather.DateOf(published.FirstDate.UTC()), weather.DateOf(published.LastDate.UTC())
+	first, last := weather.ConvertToDate(published.FirstDate.UTC()), weather.ConvertToDate(published.LastDate.UTC())
 	p.LastDay = cmp.Or(p.LastDay, min(last, today-1))
 	coveredCount := max(int(min(last, p.LastDay)-max(first, p.GetFirstDay()))+1-published.MissingDayCount, 0)
 	if coveredCount < max(profiles.MinDayCount, int(minWeatherFraction*float64(p.DayCount))) {

@@ -46,7 +46,7 @@ func Connect(settings Settings) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{trust, settings, node, control.NewClient(node.PeerClientTLS(), control.DialTCP)}, nil
+	return &Client{trust, settings, node, control.NewClient(node.NewPeerClientTLS(), control.DialTCP)}, nil
 }
 
 // checkNoPrivateKey refuses a trust file from which [Client.saveTrust] would erase a key.

@@ -56,7 +56,7 @@ func (c *Client) checkPublications(ctx context.Context, coordinator control.Grou
 	var newestPath string
 	for _, path := range paths {
 		// A file may be empty, or be that of a previous authority.
-		if task, err := policy.LoadTask(path, c.Trust.Key()); err == nil && (newest == nil || protocol.CheckTaskSuccession(newest, task) == nil) {
+		if task, err := policy.LoadTask(path, c.Trust.GetKey()); err == nil && (newest == nil || protocol.CheckTaskSuccession(newest, task) == nil) {
 			newest, newestPath = task, path
 		}
 	}

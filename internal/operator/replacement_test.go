@@ -70,7 +70,7 @@ func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Durat
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueServer("test")
 	releasedtest.Check(t, err)
-	node, err := identity.ParseNode(certificate, issuer.Trust())
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
 	releasedtest.Check(t, err)
 	members := []replica.Member{{ID: 2, PeerAddress: "b.example:2"}, {ID: 3, PeerAddress: "c.example:2"}, {ID: 4, PeerAddress: "d.example:2", PublicAddress: "d.example:1"}}
 	startTime, delays := time.Now(), []time.Duration{followerDelay, electionTime, electionTime}
@@ -85,8 +85,8 @@ func newMockGroup(t *testing.T, electionTime, followerDelay, stopTime time.Durat
 		})
 	})}
 	network := nettest.NewNetwork(0)
-	go func() { _ = server.Serve(tls.NewListener(network, node.PublicTLS())) }()
-	client.control = control.NewClient(issuer.Trust().ClientTLS(), network.Dial)
+	go func() { _ = server.Serve(tls.NewListener(network, node.NewPublicTLS())) }()
+	client.control = control.NewClient(issuer.GetTrust().NewClientTLS(), network.Dial)
 	t.Cleanup(func() {
 		client.Close()
 		_ = server.Close()

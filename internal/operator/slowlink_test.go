@@ -36,7 +36,7 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 		releasedtest.Check(t, err)
 		certificate, err := issuer.IssueServer("test")
 		releasedtest.Check(t, err)
-		node, err := identity.ParseNode(certificate, issuer.Trust())
+		node, err := identity.ParseNode(certificate, issuer.GetTrust())
 		releasedtest.Check(t, err)
 		task := protocoltest.NewTask(1)
 		task.Keyring = *keyring
@@ -56,10 +56,10 @@ func runOverSlowUplink(t *testing.T, uploadTime, timeout time.Duration, silentCo
 				<-request.Context().Done()
 			}
 		})}
-		go func() { _ = server.Serve(tls.NewListener(link.Network, node.PublicTLS())) }()
+		go func() { _ = server.Serve(tls.NewListener(link.Network, node.NewPublicTLS())) }()
 		defer time.Sleep(time.Minute) // for the segments on the link
 		defer server.Close()
-		client.control = control.NewClient(issuer.Trust().ClientTLS(), link.Dial)
+		client.control = control.NewClient(issuer.GetTrust().NewClientTLS(), link.Dial)
 		defer client.Close()
 		client.settings.CoordinatorAddresses = []string{"a.example:1", "b.example:1", "c.example:1", "d.example:1", "e.example:1"}
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)

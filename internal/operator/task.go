@@ -95,7 +95,7 @@ func (c *Client) checkReplicaTasks(ctx context.Context, task *policy.Task) error
 				newest, err = c.control.NewGroup(address).GetNewestTask(ctx)
 				return err
 			})
-			if err != nil || newest.Verify(c.Trust.Key()) != nil {
+			if err != nil || newest.Verify(c.Trust.GetKey()) != nil {
 				newest = nil
 			}
 			answers <- newest

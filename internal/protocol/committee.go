@@ -51,7 +51,7 @@ func (r *Round) NewCommitteeContext(committee *Committee) (*CommitteeContext, er
 	if err != nil {
 		return nil, err
 	}
-	if count, limit := len(committee.RosterDigests), r.Task.Policy.RangeLimit(); count < 1 || count > limit {
+	if count, limit := len(committee.RosterDigests), r.Task.Policy.GetRangeLimit(); count < 1 || count > limit {
 		return nil, fmt.Errorf("roster has %d ranges, expected 1 to %d", count, limit)
 	}
 	parameters, err := r.DeriveParameters(committee.RosterSize)

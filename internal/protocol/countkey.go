@@ -36,7 +36,7 @@ func (r *Round) SplitPiece(piece []byte) (latticePiece, countCommitment []byte) 
 
 // GetPieceSize returns the size of [Deal.Piece].
 func (m *Membership) GetPieceSize() int {
-	return m.HeaderParameters.PieceSize() + counts.GetCommitmentSize(m.GetSlotCount())
+	return m.HeaderParameters.GetPieceSize() + counts.GetCommitmentSize(m.GetSlotCount())
 }
 
 func (s *CommitteeContext) checkPiece(piece []byte) error {

@@ -13,7 +13,7 @@ import (
 func (r *Receipt) IsSignedUnder(task *policy.Task) bool {
 	digest := r.ComputeDigest()
 	isSignedBy := func(retired identity.RetiredReceiptKey) bool {
-		return r.Round.Sequence() <= retired.LastTaskSequence && retired.Key.Verify(digest, r.Signature)
+		return r.Round.GetSequence() <= retired.LastTaskSequence && retired.Key.Verify(digest, r.Signature)
 	}
 	return task.Policy.ReceiptKey.Verify(digest, r.Signature) || slices.ContainsFunc(task.Keyring.ReceiptKeys, isSignedBy)
 }

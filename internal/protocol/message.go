@@ -193,7 +193,7 @@ func (s *Sealed) CheckSizes(getSize PlaintextSizes) error {
 }
 
 func (s *CommitteeContext) getDealSize() int {
-	return 3*integerSize + s.GetPieceSize() + s.Parameters.DealCommitmentSize() + len(identity.Signature{})
+	return 3*integerSize + s.GetPieceSize() + s.Parameters.GetDealCommitmentSize() + len(identity.Signature{})
 }
 
 // GetSharesSize returns the encoded size of a dealer's [Sealed] shares.
@@ -204,7 +204,7 @@ func (s *CommitteeContext) GetDealingSize() int { return s.getDealSize() + s.Get
 
 // GetComplaintSize returns the encoded size of a [Complaint] with a share.
 func (s *CommitteeContext) GetComplaintSize() int {
-	return s.getDealSize() + integerSize + s.Parameters.DealShareSize()
+	return s.getDealSize() + integerSize + s.Parameters.GetDealShareSize()
 }
 
 // GetSignedGateShareSize is the [PlaintextSizes] of a gate message: a signature, then both parts of the share.

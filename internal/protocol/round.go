@@ -21,14 +21,14 @@ type RoundID uint64
 // NewRoundID returns the ID of round number of the task whose policy has the given sequence number.
 func NewRoundID(sequence, number uint32) RoundID { return RoundID(sequence)<<32 | RoundID(number) }
 
-// Sequence returns the sequence number of the round's policy.
-func (id RoundID) Sequence() uint32 { return uint32(id >> 32) }
+// GetSequence returns the sequence number of the round's policy.
+func (id RoundID) GetSequence() uint32 { return uint32(id >> 32) }
 
-// Number returns the round's number within its task; see [policy.Policy.GetRoundTime].
-func (id RoundID) Number() uint32 { return uint32(id) }
+// GetNumber returns the round's number within its task; see [policy.Policy.GetRoundTime].
+func (id RoundID) GetNumber() uint32 { return uint32(id) }
 
 // String returns "sequence.number".
-func (id RoundID) String() string { return fmt.Sprintf("%d.%d", id.Sequence(), id.Number()) }
+func (id RoundID) String() string { return fmt.Sprintf("%d.%d", id.GetSequence(), id.GetNumber()) }
 
 // Code implements [wire.Message].
 func (id *RoundID) Code(c *wire.Codec) { wire.Uint64(c, id) }
@@ -44,10 +44,10 @@ type Round struct {
 
 // NewRound returns the context of round id, or an error if task does not permit that round.
 func NewRound(id RoundID, task *policy.Task, authority identity.PublicKey) (*Round, error) {
-	if id.Sequence() != task.Policy.Sequence {
+	if id.GetSequence() != task.Policy.Sequence {
 		return nil, fmt.Errorf("round %v is outside task %d", id, task.Policy.Sequence)
 	}
-	if err := task.Policy.CheckNumber(id.Number()); err != nil {
+	if err := task.Policy.CheckNumber(id.GetNumber()); err != nil {
 		return nil, fmt.Errorf("round %v is outside task %d: %w", id, task.Policy.Sequence, err)
 	}
 	return &Round{ID: id, Task: task, Authority: authority, taskDigest: task.ComputeDigest()}, nil
@@ -67,7 +67,7 @@ func (r *Round) DeriveParameters(rosterSize int) (*lattice.Parameters, error) {
 		return nil, fmt.Errorf("roster size %d is outside the policy's range of %d to %d",
 			rosterSize, limits.MinRosterSize, limits.MaxRosterSize)
 	}
-	spec := limits.LatticeSpec(rosterSize)
+	spec := limits.GetLatticeSpec(rosterSize)
 	return parameterCache.Get(spec, func() (*lattice.Parameters, error) { return lattice.Derive(spec) })
 }
 

@@ -10,7 +10,7 @@ func (r *Round) ProveSample(keys *identity.MeterKeys) *vrf.Proof {
 	if !r.Task.Policy.IsSampled() {
 		return nil
 	}
-	return new(keys.VRF.Prove(r.Task.Policy.SortitionInput(r.ID.Number())))
+	return new(keys.VRF.Prove(r.Task.Policy.GetSortitionInput(r.ID.GetNumber())))
 }
 
 // sampleClaim is a meter's claim that it may join the round. Its proof may be nil.
@@ -37,7 +37,7 @@ func (r *Round) verifySamples(claims ...sampleClaim) []error {
 		}
 	}
 	if len(proofs) > 0 {
-		for position, verdict := range vrf.VerifyClaims(r.Task.Policy.SortitionInput(r.ID.Number()), proofs) {
+		for position, verdict := range vrf.VerifyClaims(r.Task.Policy.GetSortitionInput(r.ID.GetNumber()), proofs) {
 			verdicts[indexes[position]] = r.checkDraw(claims[indexes[position]].credential, verdict.Output, verdict.Err)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	issuer, task := identity.NewSigner([32]byte{2}), protocoltest.NewTask(1)
 	task.Policy.SampleFraction = 0.5
-	round, err := protocol.NewRound(protocol.NewRoundID(1, 8), task, issuer.PublicKey())
+	round, err := protocol.NewRound(protocol.NewRoundID(1, 8), task, issuer.GetPublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,9 +25,9 @@ func TestMeterOutsideTheSampleCountsNowhere(t *testing.T) {
 	findKeyHolder := func(isSampled bool) (*identity.MeterKeys, identity.Credential) {
 		for seed := byte(0); ; seed++ {
 			keys := identity.NewMeterKeys([32]byte{seed})
-			credential := identity.Credential{MeterID: 5, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
+			credential := identity.Credential{MeterID: 5, SigningKey: keys.Signer.GetPublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
 			credential.Signature = issuer.Sign(credential.ComputeDigest())
-			output := keys.VRF.Evaluate(task.Policy.SortitionInput(8))
+			output := keys.VRF.Evaluate(task.Policy.GetSortitionInput(8))
 			if task.Policy.DrawRole(output) == protocol.KeyHolderRole && task.Policy.IsInSample(&credential, output) == isSampled {
 				return keys, credential
 			}

@@ -38,7 +38,7 @@ func (v *Vote) Code(c *wire.Codec) {
 func (r *Round) NewVote(keys *identity.MeterKeys, credential identity.Credential, digest wire.Digest) Vote {
 	return Vote{
 		Credential: credential,
-		Proof:      keys.VRF.Prove(r.Task.Policy.SortitionInput(r.ID.Number())),
+		Proof:      keys.VRF.Prove(r.Task.Policy.GetSortitionInput(r.ID.GetNumber())),
 		Signature:  keys.Signer.Sign(digest),
 	}
 }
@@ -66,7 +66,7 @@ func (r *Round) verifyVotes(votes []Vote, role policy.Role, digests []wire.Diges
 			}
 		}
 	}
-	for index, verdict := range vrf.VerifyClaims(r.Task.Policy.SortitionInput(r.ID.Number()), claims) {
+	for index, verdict := range vrf.VerifyClaims(r.Task.Policy.GetSortitionInput(r.ID.GetNumber()), claims) {
 		credential := &votes[index].Credential
 		if !r.Task.Policy.IsEligible(credential) {
 			return Errorf(Unauthorized, "meter %d is not eligible for sortition", credential.MeterID)

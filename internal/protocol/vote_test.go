@@ -15,7 +15,7 @@ import (
 
 func TestOneInvalidVoteFailsItsBatchAndIsNamed(t *testing.T) {
 	issuer := identity.NewSigner([32]byte{2})
-	round, err := protocol.NewRound(protocol.NewRoundID(1, 8), protocoltest.NewTask(1), issuer.PublicKey())
+	round, err := protocol.NewRound(protocol.NewRoundID(1, 8), protocoltest.NewTask(1), issuer.GetPublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,7 +24,7 @@ func TestOneInvalidVoteFailsItsBatchAndIsNamed(t *testing.T) {
 	var votes, otherRoleVotes []protocol.Vote
 	for meterID := identity.MeterID(1); len(votes) < policy.ConfirmationQuorum || len(otherRoleVotes) == 0; meterID++ {
 		keys := identity.NewMeterKeys([32]byte{byte(meterID), byte(meterID >> 8)})
-		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
+		credential := identity.Credential{MeterID: meterID, SigningKey: keys.Signer.GetPublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true}
 		credential.Signature = issuer.Sign(credential.ComputeDigest())
 		vote := round.NewVote(keys, credential, digest)
 		if round.VerifyVote(&vote, protocol.KeyHolderRole, digest) == nil {

@@ -31,15 +31,15 @@ func TestReleasedDirectoryOpensOnlyUnderItsAuthority(t *testing.T) {
 			certificate, err := issuer.IssueServer("test")
 			releasedtest.Check(t, err)
 			releasedtest.Check(t, os.WriteFile(member.CertificateFile, certificate, 0o600))
-			releasedtest.Check(t, os.WriteFile(member.TrustFile, issuer.Trust().EncodePEM(), 0o600))
+			releasedtest.Check(t, os.WriteFile(member.TrustFile, issuer.GetTrust().EncodePEM(), 0o600))
 			return server.Run(t.Context(), member.Config, environment)
 		}
 		for _, member := range layout.ListServers() {
 			if err := runServer(member, other); err == nil || !strings.Contains(err.Error(), "another deployment, move it away") {
-				t.Errorf("%s under another authority: error = %v, expected a refusal of the directory", member.Name(), err)
+				t.Errorf("%s under another authority: error = %v, expected a refusal of the directory", member.GetName(), err)
 			}
 			if err := runServer(member, own); !errors.Is(err, errNoNetwork) {
-				t.Errorf("%s under its own authority: error = %v, expected the start to reach the listeners", member.Name(), err)
+				t.Errorf("%s under its own authority: error = %v, expected the start to reach the listeners", member.GetName(), err)
 			}
 		}
 	})

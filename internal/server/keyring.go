@@ -42,7 +42,7 @@ func loadKeyringState(trust *identity.Trust, fileSystem vfs.FS, dataDirectory st
 	if err == nil {
 		saved, err = identity.ParseTrust(data)
 	}
-	if err == nil && saved.Key() != trust.Key() {
+	if err == nil && saved.GetKey() != trust.GetKey() {
 		return nil, fmt.Errorf("%s is from another authority than the trust file: %s", k.path, otherDeploymentRemedy)
 	}
 	if err == nil && saved.GetKeyring().Sequence == 0 { // the file is written only with a keyring, so it is truncated
@@ -115,7 +115,7 @@ func (s *server) serveKeyring(ctx context.Context, call *httpapi.Call) error {
 	if err := call.ReadMessage(ctx, identity.MaxKeyringSize, keyring); err != nil {
 		return err
 	}
-	if err := s.adoptKeyring(keyring); err != nil || !keyring.IsReceiptKeyRetired(s.identity.ReceiptSigner().PublicKey()) {
+	if err := s.adoptKeyring(keyring); err != nil || !keyring.IsReceiptKeyRetired(s.identity.GetReceiptSigner().GetPublicKey()) {
 		return err
 	}
 	return call.WriteBytes([]byte("the receipt key of this replica is retired: renew its certificate file, and restart it"))

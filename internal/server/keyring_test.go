@@ -24,12 +24,12 @@ func TestAdoptedKeyringSurvivesRestartWithOlderTrustFile(t *testing.T) {
 	releasedtest.Check(t, registry.RevokeCertificates(nil, []string{"operator"}))
 	for expected := range uint32(2) {
 		s := &server{environment: NewEnvironment(slog.New(slog.DiscardHandler))}
-		s.keyring, err = loadKeyringState(first.Trust().Clone(), s.environment.FS, dataDirectory)
+		s.keyring, err = loadKeyringState(first.GetTrust().Clone(), s.environment.FS, dataDirectory)
 		releasedtest.Check(t, err)
 		if actual := s.keyring.trust.GetKeyring().Sequence; actual != expected {
 			t.Errorf("the server starts with keyring %d, expected %d", actual, expected)
 		}
-		releasedtest.Check(t, s.adoptKeyring(registry.Trust().GetKeyring()))
+		releasedtest.Check(t, s.adoptKeyring(registry.GetTrust().GetKeyring()))
 	}
 }
 
@@ -42,10 +42,10 @@ func TestDamagedKeyringIsRefusedWithAWorkingRemedy(t *testing.T) {
 	releasedtest.Check(t, err)
 	defer registry.Close()
 	releasedtest.Check(t, registry.RevokeCertificates(nil, []string{"operator"}))
-	intact := registry.Trust().EncodePEM()
+	intact := registry.GetTrust().EncodePEM()
 	loadSequence := func(content []byte) (uint32, error) {
 		releasedtest.Check(t, os.WriteFile(filepath.Join(dataDirectory, savedTrustName), content, 0o600))
-		trust := first.Trust().Clone()
+		trust := first.GetTrust().Clone()
 		_, err := loadKeyringState(trust, vfs.OS, dataDirectory)
 		return trust.GetKeyring().Sequence, err
 	}

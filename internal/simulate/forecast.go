@@ -88,7 +88,7 @@ func (s *simulation) scoreModels(ctx context.Context, set *models.Set, usesTrueG
 			return test
 		},
 	})
-	return errors.MAE(), err
+	return errors.ComputeMAE(), err
 }
 
 // baseline is a way to train on the scenario's online meters with the code of the evaluate command.
@@ -147,7 +147,7 @@ func (s *simulation) trainBaseline(ctx context.Context, method baseline) (*model
 				return s.describeParticipant(online[index*len(online)/count], round)
 			}}
 			if method.isPrivate {
-				result.Noise, err = lattice.Derive(s.task.Policy.LatticeSpec(len(online)))
+				result.Noise, err = lattice.Derive(s.task.Policy.GetLatticeSpec(len(online)))
 			}
 			return result, err
 		},

@@ -41,11 +41,11 @@ func (s *simulation) acceptMachines(ctx context.Context) (streams []io.ReadWrite
 	if err != nil {
 		return nil, err
 	}
-	node, err := identity.ParseNode(certificate, s.authority.Trust())
+	node, err := identity.ParseNode(certificate, s.authority.GetTrust())
 	if err != nil {
 		return nil, err
 	}
-	config := node.PeerServerTLS()
+	config := node.NewPeerServerTLS()
 	config.NextProtos = []string{machineProtocol}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", s.ListenAddress)
 	if err != nil {
@@ -77,7 +77,7 @@ func sendHandshake(ctx context.Context, conn *tls.Conn, handshake handshakeMessa
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(handshakeTimeout)), conn.HandshakeContext(ctx)); err != nil {
 		return err
 	}
-	if role := identity.PeerRole(new(conn.ConnectionState())); role != identity.RoleOperator {
+	if role := identity.GetPeerRole(new(conn.ConnectionState())); role != identity.RoleOperator {
 		return fmt.Errorf("its certificate has role %v, expected an operator's", role)
 	}
 	if err := binary.Write(conn, binary.BigEndian, handshake); err != nil {
@@ -100,7 +100,7 @@ func Join(ctx context.Context, address string, options Options) error {
 	if err != nil {
 		return err
 	}
-	dialer := &tls.Dialer{Config: operator.PeerClientTLS()}
+	dialer := &tls.Dialer{Config: operator.NewPeerClientTLS()}
 	dialer.Config.NextProtos = []string{machineProtocol}
 	conn, processCount, err := connectToDriver(ctx, dialer, address, options.ScenarioText)
 	if err != nil {

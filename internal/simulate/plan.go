@@ -83,16 +83,16 @@ func sizeFleet(s *scenario.Scenario, onlineCount, maxRosterSize, shardCount int)
 	}
 	for _, fraction := range raisedRosterFractions {
 		request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(request.RoundSize))
-		if sized, err = sizing.Size(request); err == nil && request.SlowFraction == 0 { // the traffic follows from the policy
+		if sized, err = sizing.SizePolicy(request); err == nil && request.SlowFraction == 0 { // the traffic follows from the policy
 			request.SlowFraction = estimateSlowFraction(s, request.RoundSize, sized.BytesPerMeter)
 			request.Policy.MinRosterSize = int(fraction * (1 - request.SlowFraction) * float64(request.RoundSize))
-			sized, err = sizing.Size(request)
+			sized, err = sizing.SizePolicy(request)
 		}
 		if err != nil {
 			err = fmt.Errorf("no safe policy fits %d online meters: %w", onlineCount, err)
 		} else if sized.LastRosterSize < sized.Policy.MinRosterSize {
 			return nil, fmt.Errorf("only %d of %d online meters have privacy budget in round %d: raise max_participations", sized.LastRosterSize, request.RoundSize, s.RoundCount)
-		} else if limit := sized.Policy.RangeLimit(); shardCount > limit {
+		} else if limit := sized.Policy.GetRangeLimit(); shardCount > limit {
 			err = fmt.Errorf("the cluster has %d shards, but %d online meters have verifiers for at most %d", shardCount, onlineCount, limit)
 		} else {
 			return sized, nil
@@ -164,7 +164,7 @@ func shortenDrawInterval(planned policy.Policy) policy.Policy {
 			return candidate
 		}
 	}
-	for candidate = planned; candidate.CaptureProbability() <= policy.MaxCaptureProbability && candidate.MaxRound <= uint32(maxRunTime/time.Minute); candidate.MaxRound++ {
+	for candidate = planned; candidate.ComputeCaptureProbability() <= policy.MaxCaptureProbability && candidate.MaxRound <= uint32(maxRunTime/time.Minute); candidate.MaxRound++ {
 		planned.MaxRound = candidate.MaxRound
 	}
 	runTime := time.Duration(planned.Recipe.RoundCount+1+planned.ProfileYears*profiles.DefaultRoundCount) * runTimePerRound

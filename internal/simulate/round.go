@@ -112,7 +112,7 @@ func (r *round) follow(ctx context.Context) error {
 	if r.id, err = r.openRound(ctx, r.number, r.id); err != nil {
 		return err
 	}
-	if draw := taskPolicy.GetDraw(r.id.Number()); taskPolicy.IsSampled() && draw != r.plan.Draw {
+	if draw := taskPolicy.GetDraw(r.id.GetNumber()); taskPolicy.IsSampled() && draw != r.plan.Draw {
 		if err := r.prepareSample(ctx, draw); err != nil {
 			return err
 		}

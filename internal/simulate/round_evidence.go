@@ -18,7 +18,7 @@ func (r *round) copyOneDiskPerGroup() error {
 	var copies errgroup.Group
 	for _, group := range r.cluster.Groups {
 		copies.Go(func() error {
-			return group[0].CopyDisk(filepath.Join(r.HistoryDirectory, history.DiskCopyDirectory, group[0].Name()))
+			return group[0].CopyDisk(filepath.Join(r.HistoryDirectory, history.DiskCopyDirectory, group[0].GetName()))
 		})
 	}
 	return copies.Wait()
@@ -30,8 +30,8 @@ func (r *round) recordMetrics(ctx context.Context) {
 		return
 	}
 	for _, server := range r.cluster.ListServers() {
-		if err := server.AppendMetrics(ctx, filepath.Join(r.HistoryDirectory, history.MetricsDirectory, server.Name())); err != nil {
-			r.Logf("the history lacks the metrics of %s in round %d: %v", server.Name(), r.number, err)
+		if err := server.AppendMetrics(ctx, filepath.Join(r.HistoryDirectory, history.MetricsDirectory, server.GetName())); err != nil {
+			r.Logf("the history lacks the metrics of %s in round %d: %v", server.GetName(), r.number, err)
 		}
 	}
 }

@@ -181,7 +181,7 @@ func (s *simulation) startAndRun(ctx context.Context) error {
 		return err
 	}
 	s.history.Write(history.Record{Run: &history.Run{
-		Scenario: string(s.ScenarioText), TrustPEM: string(s.authority.TrustPEM()), LoadPartCount: len(s.loads), IsExternalCluster: s.isExternal(),
+		Scenario: string(s.ScenarioText), TrustPEM: string(s.authority.GetTrustPEM()), LoadPartCount: len(s.loads), IsExternalCluster: s.isExternal(),
 	}})
 	s.report.Policy, s.report.LoadProcessCount = s.task.Policy, len(s.loads)
 	if count, bound := s.scenario.CountDishonest(scenario.BehaviorAtBound), s.task.Policy.GetRoundKeyBound(); count > bound {

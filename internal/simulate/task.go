@@ -25,7 +25,7 @@ const maxPublicResponseSize = 16 << 20
 func (s *simulation) fetchPublic(ctx context.Context, route protocol.Route, round protocol.RoundID, message wire.Message) error {
 	directory := s.cluster.GetDirectory()
 	// The shards are the fallback if the coordinator is cut off from meters.
-	session := client.New(client.Options{TLS: s.authority.Trust().ClientTLS()}).NewSession(slices.Concat(directory.Coordinator, directory.Shards[0]))
+	session := client.New(client.Options{TLS: s.authority.GetTrust().NewClientTLS()}).NewSession(slices.Concat(directory.Coordinator, directory.Shards[0]))
 	defer session.Close()
 	return session.Fetch(ctx, client.Request{Route: route, Arguments: []any{round}, MaxResponseSize: maxPublicResponseSize}, message)
 }

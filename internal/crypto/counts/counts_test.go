@@ -45,8 +45,8 @@ func newReferenceFixture(tb testing.TB) *fixture {
 // generateEntries returns entries whose counts are often at a bound, and the totals of those counts.
 func (f *fixture) generateEntries(tb testing.TB, entryCount int) (entries []counts.Entry, totals []int64) {
 	tb.Helper()
-	lower, upper := int32(-f.parameters.GetCountMargin()), int32(f.parameters.ClipNorm()+f.parameters.GetCountMargin())
-	random, noisedCounts := rand.New(rand.NewPCG(1, 2)), make([]int32, f.parameters.Spec().SlotCount)
+	lower, upper := int32(-f.parameters.GetCountMargin()), int32(f.parameters.GetClipNorm()+f.parameters.GetCountMargin())
+	random, noisedCounts := rand.New(rand.NewPCG(1, 2)), make([]int32, f.parameters.GetSpec().SlotCount)
 	totals = make([]int64, len(noisedCounts))
 	for index := range entryCount {
 		for slot := range noisedCounts {

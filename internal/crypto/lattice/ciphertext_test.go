@@ -21,7 +21,7 @@ func TestMalformedCiphertextChangesNothing(t *testing.T) {
 	f := getFixture(t)
 	p, scheme, before := f.Parameters, f.Parameters.GetHeaderScheme(), f.sum.Marshal()
 	canariesOffset := 1 + scheme.C1Format.GetSize()
-	slotsOffset := canariesOffset + scheme.CanaryFormat.GetSize() + p.CountsSize()
+	slotsOffset := canariesOffset + scheme.CanaryFormat.GetSize() + p.GetCountsSize()
 	for expectedText, ciphertext := range map[string][]byte{
 		"has 0 bytes":           nil,
 		"bytes, expected":       append(bytes.Clone(f.Ciphertext), 0),
@@ -39,7 +39,7 @@ func TestMalformedCiphertextChangesNothing(t *testing.T) {
 	if err := new(pedersen.Sum).Add(p.HashHeaders(f.Ciphertext[1:])); err == nil {
 		t.Error("HashHeaders of a truncated ciphertext is a valid digest")
 	}
-	requireErrorContaining(t, p.AddCounts(make([]byte, p.CountsSize()), p.Counts(nil)), "counts have 0 bytes")
+	requireErrorContaining(t, p.AddCounts(make([]byte, p.GetCountsSize()), p.GetCounts(nil)), "counts have 0 bytes")
 }
 
 func TestSumAndHashDoNotDependOnOrder(t *testing.T) {
@@ -87,7 +87,7 @@ func FuzzDecoders(f *testing.F) {
 	// arguments have fixed sizes, because minimizing a byte slice would take nearly all of the time.
 	for messageIndex, message := range messages {
 		slotsOffset := len(message) - (p.SumSize() - p.GetHeaderSumSize())
-		countsOffset := slotsOffset - p.CountsSize()
+		countsOffset := slotsOffset - p.GetCountsSize()
 		for _, end := range []int{
 			1, countsOffset - scheme.CanaryFormat.GetSize(), countsOffset, slotsOffset, slotsOffset + scheme.KeyFormat.GetSize(), len(message) / 2, len(message),
 		} {
@@ -106,8 +106,8 @@ func FuzzDecoders(f *testing.F) {
 			if err := sum.Add(message); (err == nil) != (p.CheckCiphertext(message) == nil) {
 				t.Fatalf("Add and CheckCiphertext disagree: %v", err)
 			} else if err == nil {
-				counts := make([]byte, p.CountsSize())
-				requireNoError(t, p.AddCounts(counts, p.Counts(message)))
+				counts := make([]byte, p.GetCountsSize())
+				requireNoError(t, p.AddCounts(counts, p.GetCounts(message)))
 				requireNoError(t, p.VerifyHeaderSum(sum.GetHeader(), 1, p.HashHeaders(message), counts))
 			}
 		case 1:
@@ -130,7 +130,7 @@ func TestPaddingOfAKeyMustBeZero(t *testing.T) {
 	spec := latticetest.NewLegacySpec(4, 301, fixtureRosterSize)
 	p := latticetest.Derive(t, spec)
 	scheme, ciphertext := p.GetHeaderScheme(), latticetest.NewCommittee(t, p).EncryptNoised(t, newZeroPlaintext(spec)).Ciphertext
-	ciphertext[scheme.C1Format.GetSize()+scheme.CanaryFormat.GetSize()+p.CountsSize()+scheme.KeyFormat.GetSize()] = 0x80
+	ciphertext[scheme.C1Format.GetSize()+scheme.CanaryFormat.GetSize()+p.GetCountsSize()+scheme.KeyFormat.GetSize()] = 0x80
 	requireErrorContaining(t, p.CheckCiphertext(ciphertext), "key of slot 0")
 	requireErrorContaining(t, p.NewSum().Add(ciphertext), "key of slot 0")
 }

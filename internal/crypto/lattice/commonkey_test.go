@@ -16,8 +16,8 @@ const minRefusedTotalBits = 135
 
 // describeRefusedTotal returns the instance that hides a refused total from whoever knows the summed common key.
 func describeRefusedTotal(p *lattice.Parameters) lweInstance {
-	rootCount := math.Sqrt(float64(p.MinContributorCount() - p.Spec().StolenKeyBound))
-	return lweInstance{body.ShortKeyLength, float64(p.GetBodyScheme().ModulusBits), body.KeySigma * rootCount, p.NoiseSigma() * rootCount}
+	rootCount := math.Sqrt(float64(p.GetMinContributorCount() - p.GetSpec().StolenKeyBound))
+	return lweInstance{body.ShortKeyLength, float64(p.GetBodyScheme().ModulusBits), body.KeySigma * rootCount, p.GetNoiseSigma() * rootCount}
 }
 
 func TestShortKeyRuleGives135BitsAtItsBoundary(t *testing.T) {

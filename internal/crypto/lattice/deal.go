@@ -10,11 +10,11 @@ import (
 // no share has that result with the piece and the commitment of an honest deal.
 var ErrInvalidDeal = dealproof.ErrInvalid
 
-// DealCommitmentSize returns the size of the public part of a deal.
-func (p *Parameters) DealCommitmentSize() int { return p.header.Deal.GetCommitmentSize() }
+// GetDealCommitmentSize returns the size of the public part of a deal.
+func (p *Parameters) GetDealCommitmentSize() int { return p.header.Deal.GetCommitmentSize() }
 
-// DealShareSize returns the size of one member's plaintext share of a deal.
-func (p *Parameters) DealShareSize() int { return p.header.Deal.GetShareSize() }
+// GetDealShareSize returns the size of one member's plaintext share of a deal.
+func (p *Parameters) GetDealShareSize() int { return p.header.Deal.GetShareSize() }
 
 // SeededShareCount is the number of members, from index 0 on, whose share of a deal is mostly derived from a seed.
 const SeededShareCount = Threshold - 1
@@ -25,7 +25,7 @@ func (p *Parameters) CompactShareSize(memberIndex int) int {
 	if memberIndex < SeededShareCount {
 		return seedSize + p.header.Deal.MaskFormat.GetSize()
 	}
-	return p.DealShareSize()
+	return p.GetDealShareSize()
 }
 
 // VerifyDealShare returns an error unless share is the share of memberIndex that commitment describes,

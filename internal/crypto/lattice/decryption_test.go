@@ -40,7 +40,7 @@ func getFixture(tb testing.TB) *fixture {
 	p := latticetest.Derive(tb, latticetest.NewSpec(4, 301, fixtureRosterSize))
 	noised, err := encrypt.AddNoise(p, newExtremeContribution(p, 1))
 	requireNoError(tb, err)
-	clipNorm := int32(p.ClipNorm())
+	clipNorm := int32(p.GetClipNorm())
 	threshold := int32(math.Ceil(p.ReleaseThreshold(fixtureRosterSize) * float64(clipNorm)))
 	noised.Counts = []int32{threshold - 1, threshold, 199 * clipNorm, fixtureRosterSize * clipNorm}
 	f := &fixture{Committee: latticetest.NewCommittee(tb, p), sum: p.NewSum()}
@@ -123,7 +123,7 @@ func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
 	totals, err := p.DecodeTotals(f.sum, []bool{true, false, true, false}, shares)
 	requireNoError(t, err)
 	for _, slot := range []int{0, 2} {
-		if err := p.CheckTotalNorm(totals[slot], 400*int64(p.ClipNorm()), 1); !errors.Is(err, lattice.ErrNorm) {
+		if err := p.CheckTotalNorm(totals[slot], 400*int64(p.GetClipNorm()), 1); !errors.Is(err, lattice.ErrNorm) {
 			t.Errorf("slot %d decrypted with another slot's shares: norm check returned %v", slot, err)
 		}
 	}
@@ -134,7 +134,7 @@ func TestReleaseSharesOpenOnlyTheirOwnSlots(t *testing.T) {
 	}
 	requireErrorContaining(t, getError(p.DecodeTotals(f.sum, []bool{true}, shares)), "passed has 1 elements")
 	requireErrorContaining(t, getError(f.KeyShares[0].ReleaseShare(headerSum, nil)), "passed has 0 elements")
-	requireErrorContaining(t, getError(keyshare.DecodeGate(p, headerSum, p.MinContributorCount()-1, nil)), "contributorCount is 699")
+	requireErrorContaining(t, getError(keyshare.DecodeGate(p, headerSum, p.GetMinContributorCount()-1, nil)), "contributorCount is 699")
 	for share := range maps.Values(f.ReleaseShares(t, headerSum, slices.Repeat([]bool{true}, 4))) {
 		if len(share) != p.GetMaxReleaseShareSize() {
 			t.Fatalf("release share has %d bytes, expected %d", len(share), p.GetMaxReleaseShareSize())
@@ -177,10 +177,10 @@ func TestCanariesDetectConstantAddedToC1(t *testing.T) {
 
 func TestVerifyHeaderSumRejectsEveryMismatch(t *testing.T) {
 	f := getFixture(t)
-	p, counts := f.Parameters, f.Parameters.Counts(f.Ciphertext)
+	p, counts := f.Parameters, f.Parameters.GetCounts(f.Ciphertext)
 	requireNoError(t, p.VerifyHeaderSum(f.sum.GetHeader(), 1, f.HeaderHash, counts))
 	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.GetHeader(), fixtureRosterSize+1, f.HeaderHash, counts), "contributorCount is 1001")
-	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.GetHeader(), 1, f.HeaderHash, make([]byte, p.CountsSize())), "counts")
+	requireErrorContaining(t, p.VerifyHeaderSum(f.sum.GetHeader(), 1, f.HeaderHash, make([]byte, p.GetCountsSize())), "counts")
 	requireErrorContaining(t, p.VerifyHeaderSum(f.modifyC1(t, func(c1 *header.Wide) { c1.Low[4095] ^= 1 }), 1, f.HeaderHash, counts), "hash")
 
 	// Three terms reach 3 * (2^width - 1) and no more, even if the hash matches.
@@ -203,9 +203,9 @@ func TestCheckTotalNorm(t *testing.T) {
 	const groupSize, contributorCount = 1000, 40_000
 	total, random := newExtremeContribution(p, 0).Values, rand.New(rand.NewPCG(2, 2))
 	for index := range total {
-		total[index] = groupSize*total[index] + int32(random.NormFloat64()*p.NoiseSigma()*math.Sqrt(contributorCount))
+		total[index] = groupSize*total[index] + int32(random.NormFloat64()*p.GetNoiseSigma()*math.Sqrt(contributorCount))
 	}
-	count := int64(groupSize * p.ClipNorm())
+	count := int64(groupSize * p.GetClipNorm())
 	requireNoError(t, p.CheckTotalNorm(total, count, contributorCount))
 	requireErrorContaining(t, p.CheckTotalNorm(total[1:], count, contributorCount), "total has 4099 values")
 	for _, value := range []int32{6000, math.MinInt32} {

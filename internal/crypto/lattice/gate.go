@@ -14,7 +14,7 @@ const gateMargin = 7.1
 // MinGroupSize distinct meters behind it, dishonest ones included, reaches it with probability below 2^-40.
 func (p *Parameters) ReleaseThreshold(contributorCount int) float64 {
 	inflation := min(p.spec.DishonestUploadBound, MinGroupSize-1) * p.GetCountMargin()
-	return MinGroupSize + (float64(inflation)+float64(gateMargin*p.computeTotalSigma(contributorCount)))/float64(p.ClipNorm())
+	return MinGroupSize + (float64(inflation)+float64(gateMargin*p.computeTotalSigma(contributorCount)))/float64(p.GetClipNorm())
 }
 
 // AreCountsPlausible reports whether contributorCount uploads with valid proofs can produce these
@@ -28,10 +28,10 @@ func (p *Parameters) AreCountsPlausible(counts []int64, contributorCount int) bo
 			return false
 		}
 	}
-	allowance := dishonestCount * float64(len(counts)) * (float64(p.ClipNorm()) + margin)
-	return sum <= float64(contributorCount)*float64(p.ClipNorm())+noiseBound*math.Sqrt(float64(len(counts)))+allowance
+	allowance := dishonestCount * float64(len(counts)) * (float64(p.GetClipNorm()) + margin)
+	return sum <= float64(contributorCount)*float64(p.GetClipNorm())+noiseBound*math.Sqrt(float64(len(counts)))+allowance
 }
 
 func (p *Parameters) computeTotalSigma(contributorCount int) float64 {
-	return p.NoiseSigma() * math.Sqrt(float64(contributorCount))
+	return p.GetNoiseSigma() * math.Sqrt(float64(contributorCount))
 }

@@ -55,7 +55,7 @@ func (p *Parameters) isWeightedSumValid(ciphertexts [][]byte, hashes []pedersen.
 	defer headerScratchPool.Put(scratch)
 	scratch.sum = header.Wide{}
 	for index, ciphertext := range ciphertexts {
-		if len(ciphertext) != p.CiphertextSize() {
+		if len(ciphertext) != p.GetCiphertextSize() {
 			return false
 		}
 		p.header.C1Format.Unpack(&scratch.term, ciphertext[packing.VersionSize:])

@@ -33,7 +33,7 @@ func TestHeaderBatchRefusesErrorsThatCancelInASum(t *testing.T) {
 }
 
 func TestFullBatchOfTheLargestHeadersDoesNotOverflow(t *testing.T) {
-	spec, largestWidth := getFixture(t).Parameters.Spec(), 0
+	spec, largestWidth := getFixture(t).Parameters.GetSpec(), 0
 	spec.SlotCount, spec.DishonestUploadBound, spec.DishonestDealBound = lattice.MaxSlotCount, 0, 0
 	for spec.MaxRosterSize = spec.RosterSize; ; spec.MaxRosterSize += spec.MaxRosterSize / 2 {
 		p, err := lattice.Derive(spec)
@@ -41,7 +41,7 @@ func TestFullBatchOfTheLargestHeadersDoesNotOverflow(t *testing.T) {
 			break
 		}
 		largestWidth = max(largestWidth, p.GetHeaderScheme().C1Format.GetWidth())
-		ciphertext := bytes.Repeat([]byte{0xff}, p.CiphertextSize())
+		ciphertext := bytes.Repeat([]byte{0xff}, p.GetCiphertextSize())
 		hash := p.HashHeaders(ciphertext)
 		for _, count := range []int{2, 16, 31, lattice.MaxHeaderBatchSize} {
 			if !p.AreHeaderHashesValid(slices.Repeat([][]byte{ciphertext}, count), slices.Repeat([]pedersen.Digest{hash}, count)) {

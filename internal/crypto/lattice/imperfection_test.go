@@ -140,8 +140,8 @@ func TestCanariesStopAnErrorInASubring(t *testing.T) {
 func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 	for _, rosterSize := range []int{300, 3000, 40_000, 1_000_000} {
 		p := latticetest.Derive(t, addRoom(latticetest.NewLegacySpec(8, 4100, rosterSize), rosterSize/400))
-		sigma, tail := p.NoiseSigma(), 0.0
-		for _, start := range []int{p.GetCountMargin() + 1, p.GetCountMargin() + p.ClipNorm() + 1} {
+		sigma, tail := p.GetNoiseSigma(), 0.0
+		for _, start := range []int{p.GetCountMargin() + 1, p.GetCountMargin() + p.GetClipNorm() + 1} {
 			for value := float64(start); value < 20*sigma; value++ {
 				tail += math.Exp(-value*value/(2*sigma*sigma)) / (sigma * math.Sqrt(2*math.Pi))
 			}
@@ -154,7 +154,7 @@ func TestNoiseDistanceBoundsTheExactCountTail(t *testing.T) {
 
 // computeWorstLogMoment returns the largest ln E[exp(exponent * v^2)] of a rounded value v, over all masks.
 func computeWorstLogMoment(p *lattice.Parameters, update int, exponent float64) float64 {
-	sigma, scheme := p.NoiseSigma(), p.GetBodyScheme()
+	sigma, scheme := p.GetNoiseSigma(), p.GetBodyScheme()
 	radius, worst := int(20*sigma), 0.0
 	for mask := range uint64(2) << scheme.DroppedBits {
 		var moment, totalWeight float64
@@ -177,18 +177,18 @@ func TestChargedTailCoversRoundedNoiseUnderAnyMask(t *testing.T) {
 			spec := latticetest.NewSpec(8, dimension, 10_000)
 			spec.NoiseMultiplier = sigma * math.Sqrt(7000) / math.Floor(2*math.Sqrt(float64(dimension)))
 			p := latticetest.Derive(t, spec)
-			variance, squaredClipNorm := p.GetValueSigma()*p.GetValueSigma(), float64(p.ClipNorm()*p.ClipNorm())
+			variance, squaredClipNorm := p.GetValueSigma()*p.GetValueSigma(), float64(p.GetClipNorm()*p.GetClipNorm())
 			for _, length := range []int{dimension / 512 * 512, dimension % 512 * 8} {
 				n, noncentrality, limit := float64(length), squaredClipNorm/variance, p.ComputeValueBound(length)/variance
 				tilt := 2 * limit / (n + math.Sqrt(n*n+4*noncentrality*limit))
 				exponent := (1 - 1/tilt) / (2 * variance)
 				baseMoment, slope := computeWorstLogMoment(p, 0, exponent), 0.0
-				for update := 1; update <= p.CoordinateBound(); update++ {
+				for update := 1; update <= p.GetCoordinateBound(); update++ {
 					slope = max(slope, (computeWorstLogMoment(p, update, exponent)-baseMoment)/float64(update*update))
 				}
 				exact := math.Exp(n*baseMoment + slope*squaredClipNorm - exponent*p.ComputeValueBound(length))
 				if charged := p.ComputeValueTail(length); !(exact <= charged) {
-					t.Errorf("sigma %.2f, %d values: the tail is 2^%.1f, above the charged 2^%.1f", p.NoiseSigma(), length, math.Log2(exact), math.Log2(charged))
+					t.Errorf("sigma %.2f, %d values: the tail is 2^%.1f, above the charged 2^%.1f", p.GetNoiseSigma(), length, math.Log2(exact), math.Log2(charged))
 				}
 			}
 		}

@@ -52,11 +52,11 @@ func TestDerivedParametersArePinned(t *testing.T) {
 	} {
 		p := latticetest.Derive(t, test.spec)
 		actual := summary{
-			p.ClipNorm(), p.CoordinateBound(), p.GetBodyScheme().ModulusBits, p.GetHeaderScheme().ModulusBits,
-			p.GetHeaderScheme().C0Bits, p.CiphertextSize(), p.PublicKeySize(),
+			p.GetClipNorm(), p.GetCoordinateBound(), p.GetBodyScheme().ModulusBits, p.GetHeaderScheme().ModulusBits,
+			p.GetHeaderScheme().C0Bits, p.GetCiphertextSize(), p.GetPublicKeySize(),
 		}
 		t.Logf("%d slots, dimension %d, roster %d: sigma %.1f, %d dropped bits, common key of %d, release threshold %.0f, %+v", test.spec.SlotCount,
-			test.spec.Dimension, test.spec.RosterSize, p.NoiseSigma(), p.GetBodyScheme().DroppedBits, p.GetHeaderScheme().GetCommonLength(),
+			test.spec.Dimension, test.spec.RosterSize, p.GetNoiseSigma(), p.GetBodyScheme().DroppedBits, p.GetHeaderScheme().GetCommonLength(),
 			p.ReleaseThreshold(test.spec.RosterSize), actual)
 		if actual != test.expected {
 			t.Errorf("parameters are %v, expected %v", actual, test.expected)
@@ -73,9 +73,9 @@ func TestEveryRosterSizeHasEnoughNoiseAndTheSameHeader(t *testing.T) {
 				largest := latticetest.Derive(t, spec)
 				for ; spec.RosterSize >= 200; spec.RosterSize = spec.RosterSize * 2 / 5 {
 					p := latticetest.Derive(t, spec)
-					honestSigma := p.NoiseSigma() * math.Sqrt(float64(p.MinContributorCount()-spec.StolenKeyBound))
-					if p.NoiseSigma() < 6.4 || honestSigma < (1-1e-12)*noiseMultiplier*float64(p.ClipNorm()) {
-						t.Errorf("%+v: sigma %g is too small for ClipNorm %d", spec, p.NoiseSigma(), p.ClipNorm())
+					honestSigma := p.GetNoiseSigma() * math.Sqrt(float64(p.GetMinContributorCount()-spec.StolenKeyBound))
+					if p.GetNoiseSigma() < 6.4 || honestSigma < (1-1e-12)*noiseMultiplier*float64(p.GetClipNorm()) {
+						t.Errorf("%+v: sigma %g is too small for ClipNorm %d", spec, p.GetNoiseSigma(), p.GetClipNorm())
 					}
 					if p.GetHeaderScheme().Sizing != largest.GetHeaderScheme().Sizing {
 						t.Errorf("%+v: the header depends on RosterSize", spec)
@@ -134,8 +134,8 @@ func TestDeriveRefusesUnsafeSpecs(t *testing.T) {
 
 func TestGroupOf199PassesWithNegligibleProbability(t *testing.T) {
 	p := latticetest.Derive(t, referenceSpec)
-	for _, contributorCount := range []int{p.MinContributorCount(), referenceSpec.RosterSize} {
-		sigma := p.NoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(p.ClipNorm())
+	for _, contributorCount := range []int{p.GetMinContributorCount(), referenceSpec.RosterSize} {
+		sigma := p.GetNoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(p.GetClipNorm())
 		margin := (p.ReleaseThreshold(contributorCount) - lattice.MinGroupSize) / sigma
 		if probability := math.Erfc(margin/math.Sqrt2) / 2; probability > 0x1p-40 || margin > 7.11 {
 			t.Errorf("%d contributors: the margin is %g sigmas, probability %g", contributorCount, margin, probability)
@@ -146,9 +146,9 @@ func TestGroupOf199PassesWithNegligibleProbability(t *testing.T) {
 func TestThresholdHoldsAgainstInflatedCounts(t *testing.T) {
 	for _, stolenKeyBound := range []int{1, 50, 199, 500} {
 		p := latticetest.Derive(t, addRoom(referenceSpec, stolenKeyBound))
-		dishonestCount, clipNorm := min(stolenKeyBound, lattice.MinGroupSize-1), float64(p.ClipNorm())
+		dishonestCount, clipNorm := min(stolenKeyBound, lattice.MinGroupSize-1), float64(p.GetClipNorm())
 		largestCount := lattice.MinGroupSize - 1 + float64(dishonestCount*p.GetCountMargin())/clipNorm
-		sigma := p.NoiseSigma() * math.Sqrt(float64(referenceSpec.RosterSize)) / clipNorm
+		sigma := p.GetNoiseSigma() * math.Sqrt(float64(referenceSpec.RosterSize)) / clipNorm
 		if margin := (p.ReleaseThreshold(referenceSpec.RosterSize) - largestCount) / sigma; margin < 7.1 || margin > 7.2 {
 			t.Errorf("%d stolen keys: 199 meters stay %g sigmas under the threshold, expected 7.1 to 7.2", stolenKeyBound, margin)
 		}
@@ -158,7 +158,7 @@ func TestThresholdHoldsAgainstInflatedCounts(t *testing.T) {
 func TestBodyHoldsEveryStolenKeyInOneCoordinate(t *testing.T) {
 	for _, spec := range []lattice.Spec{addRoom(latticetest.NewLegacySpec(8, 4100, 600), 19), addRoom(referenceSpec, 500), compactReferenceSpec} {
 		p := latticetest.Derive(t, spec)
-		largest := float64(spec.RosterSize*p.CoordinateBound()) + 8.5*p.GetValueSigma()*math.Sqrt(float64(spec.RosterSize)) +
+		largest := float64(spec.RosterSize*p.GetCoordinateBound()) + 8.5*p.GetValueSigma()*math.Sqrt(float64(spec.RosterSize)) +
 			float64(spec.StolenKeyBound)*p.GetSlotNormBound()
 		if limit := math.Ldexp(1, p.GetBodyScheme().ModulusBits-1); largest >= limit {
 			t.Errorf("roster %d: a total can reach %.0f, but the body wraps at %.0f", spec.RosterSize, largest, limit)

@@ -23,10 +23,10 @@ func requireNoError(tb testing.TB, err error) {
 // newExtremeContribution returns a contribution whose first values are at the coordinate bound,
 // with alternating signs, and whose norm is at the clip norm.
 func newExtremeContribution(p *lattice.Parameters, slot int) encrypt.Contribution {
-	values := make([]int32, p.Spec().Dimension)
-	remaining := int64(p.ClipNorm()) * int64(p.ClipNorm())
+	values := make([]int32, p.GetSpec().Dimension)
+	remaining := int64(p.GetClipNorm()) * int64(p.GetClipNorm())
 	for index := range values {
-		magnitude := min(int64(p.CoordinateBound()), int64(math.Sqrt(float64(remaining))))
+		magnitude := min(int64(p.GetCoordinateBound()), int64(math.Sqrt(float64(remaining))))
 		values[index] = int32(magnitude) * int32(1-index%2*2)
 		remaining -= magnitude * magnitude
 	}
@@ -65,13 +65,13 @@ func TestRoundReleasesExactTotalsAndRefusesThinGroups(t *testing.T) {
 	committee := latticetest.NewCommittee(t, p)
 
 	shardSums := []*lattice.Sum{p.NewSum(), p.NewSum()}
-	expected, counts := newPlaintextSum(spec), make([]byte, p.CountsSize())
+	expected, counts := newPlaintextSum(spec), make([]byte, p.GetCountsSize())
 	var hashes pedersen.Sum
 	for slot, groupSize := range groupSizes {
 		for meterIndex := range groupSize {
 			upload := committee.Encrypt(t, newExtremeContribution(p, slot))
 			requireNoError(t, shardSums[meterIndex%2].Add(upload.Ciphertext))
-			requireNoError(t, p.AddCounts(counts, p.Counts(upload.Ciphertext)))
+			requireNoError(t, p.AddCounts(counts, p.GetCounts(upload.Ciphertext)))
 			requireNoError(t, hashes.Add(upload.HeaderHash))
 			expected.addMultiple(upload.Noised, 1)
 		}
@@ -124,8 +124,8 @@ func TestSumsAreExactAtTheBoundsOfFullRosters(t *testing.T) {
 			// Encryption adds a rounding error to each value. Each ciphertext cancels that of its
 			// predecessor, and the bound leaves room for that of the last.
 			maxRoundingError := math.Round(math.Sqrt(3 * p.GetRoundingVariance()))
-			valueBound := computeBound(p.CoordinateBound(), p.GetValueSigma()) - maxRoundingError*float64(multiplier)
-			countBound := computeBound(p.ClipNorm(), p.NoiseSigma())
+			valueBound := computeBound(p.GetCoordinateBound(), p.GetValueSigma()) - maxRoundingError*float64(multiplier)
+			countBound := computeBound(p.GetClipNorm(), p.GetNoiseSigma())
 			sum, expected, noised := p.NewSum(), newPlaintextSum(spec), newZeroPlaintext(spec)
 			for ciphertextIndex := range ciphertextCount {
 				remainingTermCount := float64((ciphertextCount - ciphertextIndex) * multiplier)

@@ -51,8 +51,8 @@ func NewPilot(name string, homes []readings.Hourly, series *weather.Series) (*Da
 	// The period is that of the median home, so that one meter with a wrong clock cannot move it.
 	var starts, ends []weather.Date
 	for index := range homes {
-		start := weather.DateOf(homes[index].Start)
-		starts, ends = append(starts, start), append(ends, start+weather.Date(homes[index].DayCount()))
+		start := weather.ConvertToDate(homes[index].Start)
+		starts, ends = append(starts, start), append(ends, start+weather.Date(homes[index].GetDayCount()))
 	}
 	slices.Sort(starts)
 	slices.Sort(ends)
@@ -88,8 +88,8 @@ func NewSynthetic(ctx context.Context, seed uint64, trainingHomeCount, testHomeC
 	fleet := synthetic.NewFleet(seed, 1, syntheticTrainingDayCount+maxTestDayCount)
 	d := &Dataset{
 		name:          fmt.Sprintf("synthetic fleet %d", seed),
-		weather:       fleet.Weather(),
-		firstTestDate: weather.DateOf(fleet.Date(syntheticTrainingDayCount)),
+		weather:       fleet.GetWeather(),
+		firstTestDate: weather.ConvertToDate(fleet.GetDate(syntheticTrainingDayCount)),
 		folds:         make([]fold, 1),
 	}
 	d.endDate = d.firstTestDate + maxTestDayCount
@@ -116,24 +116,24 @@ func NewSynthetic(ctx context.Context, seed uint64, trainingHomeCount, testHomeC
 
 // addHome adds home to the test homes or the training homes of f, unless it lacks the days for that.
 func (d *Dataset) addHome(f *fold, home *readings.Hourly, group int, isTest bool) {
-	start := weather.DateOf(home.Start)
+	start := weather.ConvertToDate(home.Start)
 	firstTestIndex := int(d.firstTestDate - start)
 	if isTest {
-		if home = sliceDays(home, 0, int(d.endDate-start)); home.DayCount() > max(firstTestIndex, 0) {
+		if home = sliceDays(home, 0, int(d.endDate-start)); home.GetDayCount() > max(firstTestIndex, 0) {
 			f.test = append(f.test, TestHome{Home: home, FirstDayIndex: firstTestIndex, Group: group})
 		}
-	} else if home = sliceDays(home, 0, firstTestIndex); home.DayCount() >= 2 {
+	} else if home = sliceDays(home, 0, firstTestIndex); home.GetDayCount() >= 2 {
 		f.training = append(f.training, Participant{Home: home, Group: group, Seed: uint64(len(f.training))})
 	}
 }
 
 // sliceDays returns the days of home that lie from firstIndex to before endIndex.
 func sliceDays(home *readings.Hourly, firstIndex, endIndex int) *readings.Hourly {
-	endIndex = min(max(endIndex, 0), home.DayCount())
+	endIndex = min(max(endIndex, 0), home.GetDayCount())
 	firstIndex = min(max(firstIndex, 0), endIndex)
 	return &readings.Hourly{
 		MeterID: home.MeterID,
-		Start:   home.Date(firstIndex),
+		Start:   home.GetDate(firstIndex),
 		KWh:     home.KWh[firstIndex*readings.HoursPerDay : endIndex*readings.HoursPerDay],
 	}
 }
@@ -143,7 +143,7 @@ func (d *Dataset) countTestDays() int { return int(d.endDate - d.firstTestDate) 
 // countWeatherDays returns the number of test days that have weather.
 func (d *Dataset) countWeatherDays() (count int) {
 	for date := d.firstTestDate; date < d.endDate; date++ {
-		if d.weather.Lookup(date) != nil {
+		if d.weather.FindDay(date) != nil {
 			count++
 		}
 	}
@@ -152,8 +152,8 @@ func (d *Dataset) countWeatherDays() (count int) {
 
 // hasUsableDay reports whether a day from firstIndex on has a plausible reading and a history to forecast it from.
 func hasUsableDay(home *readings.Hourly, firstIndex int) bool {
-	for dayIndex := max(firstIndex, 0); dayIndex < home.DayCount(); dayIndex++ {
-		if slices.ContainsFunc(home.Day(dayIndex), features.IsPlausible) && features.HasHistory(home, dayIndex) {
+	for dayIndex := max(firstIndex, 0); dayIndex < home.GetDayCount(); dayIndex++ {
+		if slices.ContainsFunc(home.GetDay(dayIndex), features.IsPlausible) && features.HasHistory(home, dayIndex) {
 			return true
 		}
 	}
@@ -170,7 +170,7 @@ func (f fold) countTrainingHomes() int {
 
 func (f fold) countTrainingDays() (count int) {
 	for _, participant := range f.training {
-		count += participant.Home.DayCount()
+		count += participant.Home.GetDayCount()
 	}
 	return count
 }

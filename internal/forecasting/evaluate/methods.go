@@ -27,7 +27,7 @@ func newAverageMethod(dayCount int) method {
 			for hour := range day.Hours {
 				var sum, count float32
 				for age := 1; age <= min(dayIndex, features.WindowDayCount) && (age <= dayCount || count == 0); age++ {
-					if value := test.Home.Day(dayIndex - age)[hour]; features.IsPlausible(value) {
+					if value := test.Home.GetDay(dayIndex - age)[hour]; features.IsPlausible(value) {
 						sum, count = sum+value, count+1
 					}
 				}
@@ -84,10 +84,10 @@ func limitHistory(m method, historyDayCount int) method {
 	return func(foldIndex int, test TestHome) predictor {
 		return func(dayIndex int) (forecast.Day, error) {
 			home := sliceDays(test.Home, dayIndex-historyDayCount, dayIndex)
-			for dayCount := historyDayCount + 1; dayCount <= dayIndex && !features.HasHistory(home, home.DayCount()); dayCount++ {
+			for dayCount := historyDayCount + 1; dayCount <= dayIndex && !features.HasHistory(home, home.GetDayCount()); dayCount++ {
 				home = sliceDays(test.Home, dayIndex-dayCount, dayIndex)
 			}
-			return m(foldIndex, TestHome{Home: home, Group: test.Group})(home.DayCount())
+			return m(foldIndex, TestHome{Home: home, Group: test.Group})(home.GetDayCount())
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (d *Dataset) scoreMethod(ctx context.Context, m method) (Result, error) {
 		err := runParallel(ctx, len(f.test), func(index int) error {
 			test := f.test[index]
 			predict := m(foldIndex, test)
-			for dayIndex := max(test.FirstDayIndex, 0); dayIndex < test.Home.DayCount(); dayIndex++ {
+			for dayIndex := max(test.FirstDayIndex, 0); dayIndex < test.Home.GetDayCount(); dayIndex++ {
 				if !features.HasHistory(test.Home, dayIndex) {
 					continue
 				}
@@ -129,13 +129,13 @@ func (d *Dataset) scoreMethod(ctx context.Context, m method) (Result, error) {
 
 func (t *tally) addDay(test TestHome, dayIndex int, day *forecast.Day) {
 	var errors forecast.Errors
-	errors.AddDay(day, test.Home.Day(dayIndex))
+	errors.AddDay(day, test.Home.GetDay(dayIndex))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.total.Merge(errors)
 	t.byGroup[test.Group].Merge(errors)
 	offset := (dayIndex - test.FirstDayIndex) * readings.HoursPerDay
-	for hour, actual := range test.Home.Day(dayIndex) {
+	for hour, actual := range test.Home.GetDay(dayIndex) {
 		if features.IsPlausible(actual) {
 			t.expectedSums[offset+hour] += float64(day.Hours[hour].Expected)
 			t.actualSums[offset+hour] += float64(actual)
@@ -144,7 +144,7 @@ func (t *tally) addDay(test TestHome, dayIndex int, day *forecast.Day) {
 }
 
 func (t *tally) summarize(groupNames []string) Result {
-	result := Result{MAE: t.total.MAE(), RMSE: t.total.ComputeRMSE(), Pinball: t.total.ComputePinball(), Coverage: t.total.Coverage(), HourCount: t.total.HourCount}
+	result := Result{MAE: t.total.ComputeMAE(), RMSE: t.total.ComputeRMSE(), Pinball: t.total.ComputePinball(), Coverage: t.total.ComputeCoverage(), HourCount: t.total.HourCount}
 	var errorSum, absoluteErrorSum, loadSum float64
 	for hour, actual := range t.actualSums {
 		errorSum += t.expectedSums[hour] - actual
@@ -155,7 +155,7 @@ func (t *tally) summarize(groupNames []string) Result {
 		result.FleetMAPE, result.FleetBias = absoluteErrorSum/loadSum, errorSum/loadSum
 	}
 	for group, name := range groupNames {
-		result.Groups = append(result.Groups, GroupResult{Name: name, MAE: t.byGroup[group].MAE(), Pinball: t.byGroup[group].ComputePinball()})
+		result.Groups = append(result.Groups, GroupResult{Name: name, MAE: t.byGroup[group].ComputeMAE(), Pinball: t.byGroup[group].ComputePinball()})
 	}
 	return result
 }

@@ -46,7 +46,7 @@ func Pretrain(ctx context.Context, model recipe.Model, homes []readings.Hourly, 
 func PretrainSynthetic(ctx context.Context, model recipe.Model) (*optimizer.State, error) {
 	return pretrainModel(ctx, model, 1, func(number uint32) (Round, error) {
 		fleet := synthetic.NewFleet(firstPretrainingSeed+uint64(number%pretrainingFleetCount), 1, syntheticTrainingDayCount)
-		return Round{ParticipantCount: pretrainingSampleCount, Weather: fleet.Weather(), GetParticipant: func(index int) Participant {
+		return Round{ParticipantCount: pretrainingSampleCount, Weather: fleet.GetWeather(), GetParticipant: func(index int) Participant {
 			meterID := number*pretrainingSampleCount + uint32(index)
 			home := synthetic.Home{MeterID: meterID, Profile: fleet.DrawProfile(meterID)}
 			return Participant{Home: fleet.Generate(home, 0, fleet.GetDayCount()), Seed: uint64(meterID)}

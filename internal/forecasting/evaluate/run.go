@@ -217,7 +217,7 @@ func (c *comparison) describeSlots(ctx context.Context) error {
 	slots := make([]int, len(homes))
 	err := runParallel(ctx, len(homes), func(index int) error {
 		home := homes[index].Home
-		slots[index] = forecast.NewForecaster(set, home, c.dataset.weather).SelectSlot(home.DayCount())
+		slots[index] = forecast.NewForecaster(set, home, c.dataset.weather).SelectSlot(home.GetDayCount())
 		return nil
 	})
 	profiles := make([]SlotProfile, c.SlotCount)
@@ -225,7 +225,7 @@ func (c *comparison) describeSlots(ctx context.Context) error {
 	for index, test := range homes {
 		slot := slots[index]
 		profiles[slot].HomeCount++
-		for position, kWh := range sliceDays(test.Home, test.FirstDayIndex, test.Home.DayCount()).KWh {
+		for position, kWh := range sliceDays(test.Home, test.FirstDayIndex, test.Home.GetDayCount()).KWh {
 			if features.IsPlausible(kWh) {
 				profiles[slot].MeanKWh[position%readings.HoursPerDay] += float64(kWh)
 				counts[slot][position%readings.HoursPerDay]++

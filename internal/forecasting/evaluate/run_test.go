@@ -41,7 +41,7 @@ func TestPilotSeparatesHomesAndDays(t *testing.T) {
 		testCount += len(f.test)
 		for _, participant := range f.training {
 			isTested := slices.ContainsFunc(f.test, func(test TestHome) bool { return test.Home.MeterID == participant.Home.MeterID })
-			if end := weather.DateOf(participant.Home.Date(participant.Home.DayCount())); isTested || end > d.firstTestDate {
+			if end := weather.ConvertToDate(participant.Home.GetDate(participant.Home.GetDayCount())); isTested || end > d.firstTestDate {
 				t.Errorf("home %s is trained on until %s; it is also tested: %v", participant.Home.MeterID, end, isTested)
 			}
 		}
@@ -58,7 +58,7 @@ func TestPilotErrorsNameCause(t *testing.T) {
 	}
 	_, fewHomes := NewPilot("pilot", newPilotHomes(2), nil)
 	_, fewDays := NewPilot("pilot", short, nil)
-	_, oldWeather := NewPilot("pilot", newPilotHomes(3), fleet.Weather().TruncateAfter(weather.DateOf(fleet.Date(5))))
+	_, oldWeather := NewPilot("pilot", newPilotHomes(3), fleet.GetWeather().TruncateAfter(weather.ConvertToDate(fleet.GetDate(5))))
 	for expected, err := range map[string]error{"2 homes": fewHomes, "5 days": fewDays, "none of the test days": oldWeather} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
@@ -157,11 +157,11 @@ func TestGroupsBeatWeeklyMeanOnRealHomes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		series, err := weather.Load(filepath.Join(directory, "weather.csv.gz"), file.Hourly()[0].Start.Location())
+		series, err := weather.Load(filepath.Join(directory, "weather.csv.gz"), file.GetHourly()[0].Start.Location())
 		if err != nil {
 			t.Fatal(err)
 		}
-		d, err := NewPilot(name, file.Hourly(), series)
+		d, err := NewPilot(name, file.GetHourly(), series)
 		if err != nil {
 			t.Fatal(err)
 		}

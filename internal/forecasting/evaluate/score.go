@@ -45,7 +45,7 @@ func ScoreHomes(ctx context.Context, scoring Scoring) (forecast.Errors, error) {
 	err := runParallel(ctx, scoring.HomeCount, func(index int) error {
 		test := scoring.GetHome(index)
 		set := test.selectModels(scoring.Models, scoring.UseTrueGroups)
-		homeErrors[index] = forecast.Score(set, test.Home, scoring.Weather, test.FirstDayIndex, test.Home.DayCount())
+		homeErrors[index] = forecast.Score(set, test.Home, scoring.Weather, test.FirstDayIndex, test.Home.GetDayCount())
 		return nil
 	})
 	var total forecast.Errors

@@ -12,7 +12,7 @@ import (
 func TestNoiseIsThatOfThePlan(t *testing.T) {
 	o := newQuickOptions()
 	network, _ := models.SelectParameters(0)
-	plan, err := sizing.Size(sizing.Request{
+	plan, err := sizing.SizePolicy(sizing.Request{
 		Model:     network.DescribeModel(),
 		FleetSize: o.FleetSize, OnlineCount: o.OnlineCount, RoundCount: o.RoundCount, Policy: policy.Request{EligibleFraction: 1, MaxParticipations: o.MaxParticipations},
 	})

@@ -43,7 +43,7 @@ type Participant struct {
 // Noise is the privacy mechanism of one round. *lattice.Parameters implements it.
 type Noise interface {
 	optimizer.Noise
-	CoordinateBound() int
+	GetCoordinateBound() int
 	// GetRoundingVariance is the variance that encryption adds to each value of a meter, but not to its counts.
 	GetRoundingVariance() float64
 }
@@ -203,7 +203,7 @@ func (r Round) getBounds() (clipNorm, coordinateBound int) {
 	if r.Noise == nil {
 		return exactClipNorm, exactClipNorm
 	}
-	return r.Noise.ClipNorm(), r.Noise.CoordinateBound()
+	return r.Noise.GetClipNorm(), r.Noise.GetCoordinateBound()
 }
 
 func (r Round) describeMechanism() optimizer.Mechanism {
@@ -261,7 +261,7 @@ func (t Training) releaseTotals(round Round, sums []slotSum, random *rand.Rand) 
 		multiplier = float64(contributorCount) / float64(max(round.ParticipantCount, 1))
 		threshold = round.Noise.ReleaseThreshold(contributorCount)
 		if t.addNoise == nil {
-			countSigma = round.Noise.NoiseSigma() * math.Sqrt(float64(contributorCount))
+			countSigma = round.Noise.GetNoiseSigma() * math.Sqrt(float64(contributorCount))
 			valueSigma = math.Sqrt(countSigma*countSigma + round.Noise.GetRoundingVariance()*float64(contributorCount))
 		}
 	}

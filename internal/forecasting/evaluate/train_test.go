@@ -35,19 +35,19 @@ func newRound(participantCount int) Round {
 		test := generateHome(index)
 		participants[index] = Participant{Home: sliceDays(test.Home, 0, trainingDayCount), Group: test.Group, Seed: uint64(index)}
 	}
-	return Round{ParticipantCount: participantCount, GetParticipant: func(index int) Participant { return participants[index] }, Weather: fleet.Weather()}
+	return Round{ParticipantCount: participantCount, GetParticipant: func(index int) Participant { return participants[index] }, Weather: fleet.GetWeather()}
 }
 
 func scoreUnseenHomes(t *testing.T, set *models.Set, useTrueGroups bool) float64 {
 	t.Helper()
 	result, err := ScoreHomes(t.Context(), Scoring{
-		Models: set, Weather: fleet.Weather(), UseTrueGroups: useTrueGroups,
+		Models: set, Weather: fleet.GetWeather(), UseTrueGroups: useTrueGroups,
 		HomeCount: 200, GetHome: func(index int) TestHome { return generateHome(1_000_000 + index) },
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return result.MAE()
+	return result.ComputeMAE()
 }
 
 // The same noised contributions go through Train and through encryption, summation and threshold
@@ -56,7 +56,7 @@ func TestTrainMatchesEncryptedPath(t *testing.T) {
 	const meterCount = 300
 	r, _ := models.NewRecipe(2, 3, 1000)
 	r.SharedRoundCount = 1
-	spec := latticetest.NewSpec(r.SlotCount, r.Dimension(), meterCount)
+	spec := latticetest.NewSpec(r.SlotCount, r.GetDimension(), meterCount)
 	spec.NoiseMultiplier = 2
 	parameters := latticetest.Derive(t, spec)
 	committee := latticetest.NewCommittee(t, parameters)
@@ -104,14 +104,14 @@ func TestTrainMatchesEncryptedPath(t *testing.T) {
 func TestSummedNoiseHasVarianceOfAllContributors(t *testing.T) {
 	const contributorCount = 40_000
 	parameters := latticetest.Derive(t, latticetest.NewSpec(2, 4000, contributorCount))
-	clipNorm := int64(parameters.ClipNorm())
+	clipNorm := int64(parameters.GetClipNorm())
 	sums := []slotSum{{values: make([]int32, 4000), count: 999 * clipNorm}, {values: make([]int32, 4000), count: clipNorm}}
 	totals := Training{}.releaseTotals(Round{ParticipantCount: 1000, ContributorCount: contributorCount, Noise: parameters}, sums, rand.New(rand.NewPCG(1, 2)))
 	var variance float64
 	for _, value := range totals[0].Values {
 		variance += float64(value) * float64(value) / 4000
 	}
-	if ratio := variance / (contributorCount * (math.Pow(parameters.NoiseSigma(), 2) + parameters.GetRoundingVariance())); math.Abs(ratio-1) > 0.1 {
+	if ratio := variance / (contributorCount * (math.Pow(parameters.GetNoiseSigma(), 2) + parameters.GetRoundingVariance())); math.Abs(ratio-1) > 0.1 {
 		t.Errorf("the variance is %v times the expected one", ratio)
 	}
 	if size := totals[0].Count / clipNorm; size < 39_800 || size > 40_100 || totals[1].Values != nil {
@@ -125,7 +125,7 @@ func TestShortPrivateRunLearnsGroups(t *testing.T) {
 	round := newRound(500)
 	round.ContributorCount = meterCount
 	round.Noise = latticetest.Derive(t, lattice.Spec{
-		SlotCount: r.SlotCount, Dimension: r.Dimension(), MaxRosterSize: meterCount, RosterSize: meterCount,
+		SlotCount: r.SlotCount, Dimension: r.GetDimension(), MaxRosterSize: meterCount, RosterSize: meterCount,
 		NoiseMultiplier: privacy.ComputeNoiseMultiplier(4, 1e-7, roundCount), MinUploadFraction: 0.7,
 	})
 	var maes []float64

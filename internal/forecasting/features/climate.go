@@ -46,7 +46,7 @@ func computeDemands(day *weather.Day) (heating, cooling float32) {
 }
 
 func (c *climate) compute(w *window, meanLoad *kernel.Row, series *weather.Series, date weather.Date) {
-	today := series.Lookup(date)
+	today := series.FindDay(date)
 	if today == nil {
 		*c = climate{}
 		return
@@ -54,7 +54,7 @@ func (c *climate) compute(w *window, meanLoad *kernel.Row, series *weather.Serie
 	c.isKnown = 1
 	var heating, cooling dayWeights
 	for age, pastDate := range w.dates {
-		day := series.Lookup(pastDate)
+		day := series.FindDay(pastDate)
 		if day == nil {
 			day = today
 		}

@@ -50,7 +50,7 @@ type Builder struct {
 // Build fills example for the day at dayIndex of home, which may lie outside the readings. It looks
 // back at most historyDayCount days. series may be nil.
 func (b *Builder) Build(example *Example, home *readings.Hourly, series *weather.Series, dayIndex, historyDayCount int) {
-	date := weather.DateOf(home.Start) + weather.Date(dayIndex)
+	date := weather.ConvertToDate(home.Start) + weather.Date(dayIndex)
 	weekday := b.Holidays.GetWeekday(date)
 	b.window.read(home, dayIndex, historyDayCount, date)
 	b.statistics.compute(&b.window, date, b.Holidays)

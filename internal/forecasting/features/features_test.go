@@ -16,7 +16,7 @@ const dayCount = 60
 var fleet = synthetic.NewFleet(1, 1, dayCount+1)
 
 func newHome(getKWh func(day, hour int) float64) *readings.Hourly {
-	home := &readings.Hourly{Start: fleet.Date(0), KWh: make([]float32, dayCount*hourCount)}
+	home := &readings.Hourly{Start: fleet.GetDate(0), KWh: make([]float32, dayCount*hourCount)}
 	for index := range home.KWh {
 		home.KWh[index] = float32(getKWh(index/hourCount, index%hourCount))
 	}
@@ -24,7 +24,7 @@ func newHome(getKWh func(day, hour int) float64) *readings.Hourly {
 }
 
 func buildExample(home *readings.Hourly, dayIndex, historyDayCount int) (example Example) {
-	new(Builder).Build(&example, home, fleet.Weather(), dayIndex, historyDayCount)
+	new(Builder).Build(&example, home, fleet.GetWeather(), dayIndex, historyDayCount)
 	return example
 }
 
@@ -48,7 +48,7 @@ func TestInputsIgnoreForecastDayAndHiddenHistory(t *testing.T) {
 			if day >= 40 || day < 40-historyDayCount {
 				return 9
 			}
-			return float64(home.Day(day)[hour])
+			return float64(home.GetDay(day)[hour])
 		})
 		expected, actual := buildExample(home, 40, historyDayCount), buildExample(altered, 40, historyDayCount)
 		if actual.Input != expected.Input || actual.Base != expected.Base || actual.HistoryDayCount != historyDayCount {

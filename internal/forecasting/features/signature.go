@@ -51,14 +51,14 @@ type signatureDay struct {
 func ComputeSignature(home *readings.Hourly, series *weather.Series) Signature {
 	var sums signatureSums
 	var previous signatureDay
-	firstDate := weather.DateOf(home.Start)
-	for dayIndex := home.DayCount() - models.TrainingDayCount; dayIndex < home.DayCount(); dayIndex++ {
+	firstDate := weather.ConvertToDate(home.Start)
+	for dayIndex := home.GetDayCount() - models.TrainingDayCount; dayIndex < home.GetDayCount(); dayIndex++ {
 		var day signatureDay
 		var valid kernel.Row
 		day.weight = float64(uint32(minSignatureHourCount-1-readDay(home, dayIndex, &day.kWh, &valid)) >> 31)
 		kernel.FillGaps(&day.kWh, &day.kWh, &valid, &previous.kWh)
 		sums.addDay(&day, &previous)
-		if today := series.Lookup(firstDate + weather.Date(dayIndex)); today != nil {
+		if today := series.FindDay(firstDate + weather.Date(dayIndex)); today != nil {
 			heating, _ := computeDemands(today)
 			sums.addWeather(&day, float64(heating)/2)
 		}

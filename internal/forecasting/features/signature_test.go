@@ -15,7 +15,7 @@ import (
 var signatureFleet = synthetic.NewFleet(3, 1, 365)
 
 func computeHomeSignature(home synthetic.Home) Signature {
-	return ComputeSignature(signatureFleet.Generate(home, 0, 365), signatureFleet.Weather())
+	return ComputeSignature(signatureFleet.Generate(home, 0, 365), signatureFleet.GetWeather())
 }
 
 func computeDistance(a, b Signature) float64 {
@@ -51,8 +51,8 @@ func TestSignatureIsBoundedForAnyReadings(t *testing.T) {
 	t.Parallel()
 	nan := float32(math.NaN())
 	for _, pattern := range [][]float32{nil, {0}, {nan}, {-maxKWh}, {maxKWh, -maxKWh}, {1e30, 1}, {1e-40}, {0, 0, 0, 0, 0, 0, maxKWh}} {
-		for _, series := range []*weather.Series{nil, signatureFleet.Weather()} {
-			signature := ComputeSignature(&readings.Hourly{Start: signatureFleet.Date(0), KWh: slices.Repeat(pattern, 24*30)}, series)
+		for _, series := range []*weather.Series{nil, signatureFleet.GetWeather()} {
+			signature := ComputeSignature(&readings.Hourly{Start: signatureFleet.GetDate(0), KWh: slices.Repeat(pattern, 24*30)}, series)
 			if !(slices.Min(signature[:]) >= -2 && slices.Max(signature[:]) <= 2) {
 				t.Errorf("readings %v have the signature %v", pattern, signature)
 			}
@@ -64,11 +64,11 @@ func TestSignatureIsBoundedForAnyReadings(t *testing.T) {
 func TestHolidayGetsTheInputsOfASunday(t *testing.T) {
 	t.Parallel()
 	const firstSundayIndex, holidayIndex = 4, 36 // of 2025; the holiday is a Thursday
-	home := &readings.Hourly{Start: signatureFleet.Date(0), KWh: slices.Repeat([]float32{1}, 24*40)}
-	for dayIndex := firstSundayIndex; dayIndex < home.DayCount(); dayIndex += daysPerWeek {
-		copy(home.Day(dayIndex), slices.Repeat([]float32{3}, 24))
+	home := &readings.Hourly{Start: signatureFleet.GetDate(0), KWh: slices.Repeat([]float32{1}, 24*40)}
+	for dayIndex := firstSundayIndex; dayIndex < home.GetDayCount(); dayIndex += daysPerWeek {
+		copy(home.GetDay(dayIndex), slices.Repeat([]float32{3}, 24))
 	}
-	firstDate := weather.DateOf(home.Start)
+	firstDate := weather.ConvertToDate(home.Start)
 	var sunday, holiday, workday Example
 	new(Builder).Build(&sunday, home, nil, firstSundayIndex+5*daysPerWeek, WindowDayCount)
 	new(Builder).Build(&workday, home, nil, holidayIndex, WindowDayCount)
@@ -102,7 +102,7 @@ func BenchmarkComputeSignature(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			readings := signatureFleet.Generate(home, 0, 365)
 			for b.Loop() {
-				ComputeSignature(readings, signatureFleet.Weather())
+				ComputeSignature(readings, signatureFleet.GetWeather())
 			}
 		})
 	}

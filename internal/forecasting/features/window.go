@@ -48,8 +48,8 @@ type window struct {
 // reading, and both kWh and valid to 0 for any other. It returns the number of real readings.
 func readDay(home *readings.Hourly, dayIndex int, kWh, valid *kernel.Row) int {
 	source := &missingDay
-	if dayIndex >= 0 && dayIndex < home.DayCount() {
-		source = (*kernel.Row)(home.Day(dayIndex))
+	if dayIndex >= 0 && dayIndex < home.GetDayCount() {
+		source = (*kernel.Row)(home.GetDay(dayIndex))
 	}
 	return kernel.SelectValid(kWh, valid, source, maxKWh)
 }

@@ -28,7 +28,7 @@ const (
 func TrainLocally(set *models.Set, home *readings.Hourly, series *weather.Series) *models.Set {
 	f := NewForecaster(set, home, series)
 	local := set.SelectModel(0)
-	local.Models = []*models.Model{f.trainLocalModel(f.buildExamples(home.DayCount()))}
+	local.Models = []*models.Model{f.trainLocalModel(f.buildExamples(home.GetDayCount()))}
 	return local
 }
 

@@ -22,7 +22,7 @@ var fleet = synthetic.NewFleet(1, 280, dayCount+1)
 func newInput(parameterCount int) Input {
 	r, _ := models.NewRecipe(8, 1, parameterCount)
 	set, _ := models.NewUntrainedSet(r, [32]byte{})
-	return Input{Round: 1, Models: set, Weather: fleet.Weather()}
+	return Input{Round: 1, Models: set, Weather: fleet.GetWeather()}
 }
 
 func generateHome(meterID uint32, profile synthetic.Profile) *readings.Hourly {
@@ -64,7 +64,7 @@ func TestTrainSelectsBestModel(t *testing.T) {
 
 func TestTrainFollowsTheCentroidUnlessAnotherGroupFitsBetter(t *testing.T) {
 	home := generateHome(1, synthetic.HeatPump)
-	input, signature := newSpecializedInput(5, home), features.ComputeSignature(home, fleet.Weather())
+	input, signature := newSpecializedInput(5, home), features.ComputeSignature(home, fleet.GetWeather())
 	input.SharedRoundCount, input.Models.Centroids = 1, slices.Repeat([]learner.Centroid{{Size: 500, Values: make([]float32, len(signature))}}, 8)
 	input.Models.Centroids[3].Values = slices.Clone(signature[:])
 	input.Models.Centroids[3].Values[0] += 0.1
@@ -124,10 +124,10 @@ func TestFineTuningImprovesPoorModels(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		tuned.AddDay(&day, home.Day(dayIndex))
+		tuned.AddDay(&day, home.GetDay(dayIndex))
 	}
-	if plain := Score(input.Models, home, input.Weather, 150, dayCount); tuned.MAE() > 0.9*plain.MAE() || tuned.HourCount != plain.HourCount {
-		t.Errorf("MAE is %v with fine-tuning and %v without", tuned.MAE(), plain.MAE())
+	if plain := Score(input.Models, home, input.Weather, 150, dayCount); tuned.ComputeMAE() > 0.9*plain.ComputeMAE() || tuned.HourCount != plain.HourCount {
+		t.Errorf("MAE is %v with fine-tuning and %v without", tuned.ComputeMAE(), plain.ComputeMAE())
 	}
 }
 
@@ -137,7 +137,7 @@ func TestForecastIgnoresLaterReadings(t *testing.T) {
 	forecaster.FineTune, forecaster.CorrectBias = true, true
 	actual, _ := forecaster.Predict(100)
 	expected, err := Predict(input.Models, &readings.Hourly{Start: home.Start, KWh: home.KWh[:100*24]}, input.Weather, 100, 1)
-	if err != nil || actual != expected[0] || !actual.Start.Equal(fleet.Date(100)) {
+	if err != nil || actual != expected[0] || !actual.Start.Equal(fleet.GetDate(100)) {
 		t.Errorf("the forecast depends on its own day or later ones, error %v", err)
 	}
 }
@@ -226,7 +226,7 @@ func TestErrorsMatchDefinitions(t *testing.T) {
 	day.Hours[0], day.Hours[1] = Hour{Expected: 2, Low: 0, Median: 1, High: 3}, Hour{Expected: 2, Low: 0, Median: 1, High: 3}
 	var e Errors
 	e.AddDay(&day, []float32{2, 5, float32(math.NaN()), 1e6})
-	actual := []float64{e.MAE(), e.ComputeRMSE(), e.ComputePinball(), e.Coverage()}
+	actual := []float64{e.ComputeMAE(), e.ComputeRMSE(), e.ComputePinball(), e.ComputeCoverage()}
 	expected := []float64{2.5, math.Sqrt(4.5), (0.2 + 0.1 + 0.5 + 1.8) / 4, 0.5}
 	if !slices.EqualFunc(actual, expected, func(a, b float64) bool { return math.Abs(a-b) < 1e-9 }) {
 		t.Errorf("errors are %v, expected %v", actual, expected)
@@ -240,13 +240,13 @@ func FuzzAdversarialModels(f *testing.F) {
 		f.Add([]byte(pattern))
 	}
 	f.Fuzz(func(t *testing.T, pattern []byte) {
-		data := append([]byte{1, 0}, slices.Repeat(pattern, weights.EncodedSize(r)/max(len(pattern), 1))...)
-		set, err := models.Decode(r, append(data, make([]byte, weights.EncodedSize(r))...)[:weights.EncodedSize(r)])
+		data := append([]byte{1, 0}, slices.Repeat(pattern, weights.ComputeEncodedSize(r)/max(len(pattern), 1))...)
+		set, err := models.Decode(r, append(data, make([]byte, weights.ComputeEncodedSize(r))...)[:weights.ComputeEncodedSize(r)])
 		if err != nil {
 			t.Fatal(err)
 		}
 		values := getUpdate(t, NewLearner(home, WithSeed(1)), Input{Models: set}).Values
-		days, err := Predict(set, home, nil, home.DayCount(), 1)
+		days, err := Predict(set, home, nil, home.GetDayCount(), 1)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -283,7 +283,7 @@ func BenchmarkPredict(b *testing.B) {
 	year := synthetic.NewFleet(1, 1, 401)
 	input, home := newInput(0), year.Generate(synthetic.Home{}, 0, 400)
 	for b.Loop() {
-		if _, err := Predict(input.Models, home, year.Weather(), home.DayCount(), 2); err != nil {
+		if _, err := Predict(input.Models, home, year.GetWeather(), home.GetDayCount(), 2); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -191,9 +191,9 @@ func (t *trainer) release() {
 
 // appendCandidateDays appends the indexes of the recent days with a reading, the latest first, and at least one.
 func (l *Learner) appendCandidateDays(dayIndexes []int) []int {
-	dayCount := l.home.DayCount()
+	dayCount := l.home.GetDayCount()
 	for dayIndex := dayCount - 1; dayIndex >= max(dayCount-trainingDayCount, 1); dayIndex-- { // the first day has no history
-		if slices.ContainsFunc(l.home.Day(dayIndex), func(kWh float32) bool { return !math.IsNaN(float64(kWh)) }) {
+		if slices.ContainsFunc(l.home.GetDay(dayIndex), func(kWh float32) bool { return !math.IsNaN(float64(kWh)) }) {
 			dayIndexes = append(dayIndexes, dayIndex)
 		}
 	}

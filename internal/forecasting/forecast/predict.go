@@ -149,7 +149,7 @@ func (f *Forecaster) SelectSlot(dayIndex int) int {
 // Predict forecasts the day at dayIndex from the readings before it. It mixes the models by their
 // errors on the validation days. No value is negative unless the home has exported before that day.
 func (f *Forecaster) Predict(dayIndex int) (Day, error) {
-	day := Day{Start: f.home.Date(dayIndex)}
+	day := Day{Start: f.home.GetDate(dayIndex)}
 	if !features.HasHistory(f.home, dayIndex) {
 		return Day{}, fmt.Errorf("forecast %s: %w", day.Start.Format(time.DateOnly), ErrNoHistory)
 	}

@@ -25,9 +25,9 @@ func Score(set *models.Set, home *readings.Hourly, series *weather.Series, first
 	var result Errors
 	forecaster := NewForecaster(set, home, series)
 	forecaster.CorrectBias = true
-	for dayIndex := max(firstDayIndex, 0); dayIndex < min(endDayIndex, home.DayCount()); dayIndex++ {
+	for dayIndex := max(firstDayIndex, 0); dayIndex < min(endDayIndex, home.GetDayCount()); dayIndex++ {
 		if day, err := forecaster.Predict(dayIndex); err == nil {
-			result.AddDay(&day, home.Day(dayIndex))
+			result.AddDay(&day, home.GetDay(dayIndex))
 		}
 	}
 	return result
@@ -64,8 +64,8 @@ func (e *Errors) Merge(other Errors) {
 
 func (e Errors) computeMean(sum float64) float64 { return sum / float64(max(e.HourCount, 1)) }
 
-// MAE returns the mean absolute error of the median.
-func (e Errors) MAE() float64 { return e.computeMean(e.absoluteSum) }
+// ComputeMAE returns the mean absolute error of the median.
+func (e Errors) ComputeMAE() float64 { return e.computeMean(e.absoluteSum) }
 
 // ComputeRMSE returns the root mean squared error of the expected value.
 func (e Errors) ComputeRMSE() float64 { return math.Sqrt(e.computeMean(e.squaredSum)) }
@@ -73,5 +73,5 @@ func (e Errors) ComputeRMSE() float64 { return math.Sqrt(e.computeMean(e.squared
 // ComputePinball returns the mean pinball loss of the 10% and 90% quantiles.
 func (e Errors) ComputePinball() float64 { return e.computeMean(e.pinballSum) }
 
-// Coverage returns the fraction of hours between the 10% and 90% quantiles.
-func (e Errors) Coverage() float64 { return e.computeMean(float64(e.coveredCount)) }
+// ComputeCoverage returns the fraction of hours between the 10% and 90% quantiles.
+func (e Errors) ComputeCoverage() float64 { return e.computeMean(float64(e.coveredCount)) }

@@ -14,8 +14,8 @@ func TestDefaultModelFitsFourBlocks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.WeightCount < 4000 || r.Dimension() > 4096 {
-		t.Errorf("parameter count is %d and dimension %d, expected both from 4000 to 4096", r.WeightCount, r.Dimension())
+	if r.WeightCount < 4000 || r.GetDimension() > 4096 {
+		t.Errorf("parameter count is %d and dimension %d, expected both from 4000 to 4096", r.WeightCount, r.GetDimension())
 	}
 }
 

@@ -73,14 +73,14 @@ func forecastHomes(t *testing.T, set *models.Set) (inputs Inputs, forecasts tens
 	for profile := range synthetic.Profile(synthetic.ProfileCount) {
 		home := fleet.Generate(synthetic.Home{MeterID: uint32(profile), Profile: profile}, 0, historyDayCount)
 		home.KWh[0] = -0.1 // the meter raises negative forecasts to zero unless the home has exported; the graph does not
-		batch, err := BuildBatch(home, fleet.Weather(), historyDayCount, 1)
+		batch, err := BuildBatch(home, fleet.GetWeather(), historyDayCount, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
 		inputs.Context, inputs.Features = append(inputs.Context, batch.Inputs.Context...), append(inputs.Features, batch.Inputs.Features...)
 		inputs.Base, inputs.Scale = append(inputs.Base, batch.Inputs.Base...), append(inputs.Scale, batch.Inputs.Scale...)
 
-		day, err := forecast.NewForecaster(set, home, fleet.Weather()).Predict(historyDayCount)
+		day, err := forecast.NewForecaster(set, home, fleet.GetWeather()).Predict(historyDayCount)
 		if err != nil {
 			t.Fatal(err)
 		}

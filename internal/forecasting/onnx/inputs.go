@@ -33,7 +33,7 @@ func BuildBatch(home *readings.Hourly, series *weather.Series, firstDayIndex, da
 		builder features.Builder
 	)
 	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
-		date, example, inputs := weather.DateOf(home.Date(dayIndex)), new(features.Example), &batch.Inputs
+		date, example, inputs := weather.ConvertToDate(home.GetDate(dayIndex)), new(features.Example), &batch.Inputs
 		if !features.HasHistory(home, dayIndex) {
 			return nil, fmt.Errorf("inputs of %v: %w", date, forecast.ErrNoHistory)
 		}

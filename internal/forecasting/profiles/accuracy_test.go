@@ -97,10 +97,10 @@ func (s *errorSums) checkLimit(t *testing.T, name string, limit float64) {
 // addDefects gives 10% of the homes a short history, and 20% gaps in a tenth of their days.
 func addDefects(home *readings.Hourly, random *rand.Rand) {
 	kind, firstDayIndex := random.IntN(10), 1+random.IntN(351)
-	for dayIndex := range home.DayCount() {
+	for dayIndex := range home.GetDayCount() {
 		if kind == 0 && dayIndex < firstDayIndex || kind >= 8 && random.IntN(10) == 0 {
 			for hour := range hourCount {
-				home.Day(dayIndex)[hour] = float32(math.NaN())
+				home.GetDay(dayIndex)[hour] = float32(math.NaN())
 			}
 		}
 	}
@@ -110,9 +110,9 @@ func addDefects(home *readings.Hourly, random *rand.Rand) {
 func checkSyntheticFleet(t *testing.T, seed uint64, sampleCount, testCount int, groupLimits map[synthetic.Profile]float64) {
 	const yearDayCount, homeCount = 365, 300_000
 	fleet, random := synthetic.NewFleet(seed, 1, 2*yearDayCount), rand.New(rand.NewPCG(seed, 1))
-	lastDay := weather.DateOf(fleet.Date(yearDayCount - 1))
+	lastDay := weather.ConvertToDate(fleet.GetDate(yearDayCount - 1))
 	estimate := (&survey{
-		Parameters{lastDay, DefaultDayCount, nil, DefaultMeanLoadKW, homeCount}, fleet.Weather().TruncateAfter(lastDay), synthetic.ProfileCount, sampleCount, 1,
+		Parameters{lastDay, DefaultDayCount, nil, DefaultMeanLoadKW, homeCount}, fleet.GetWeather().TruncateAfter(lastDay), synthetic.ProfileCount, sampleCount, 1,
 		func(roundIndex, index int) (*readings.Hourly, int) {
 			id := uint32(testCount + roundIndex*sampleCount + index)
 			home := fleet.Generate(synthetic.Home{MeterID: id, Profile: fleet.DrawProfile(id)}, 0, yearDayCount)
@@ -135,7 +135,7 @@ func checkSyntheticFleet(t *testing.T, seed uint64, sampleCount, testCount int, 
 	var fleetErrors errorSums
 	var groupErrors [synthetic.ProfileCount]errorSums
 	for dayIndex := range yearDayCount {
-		demands, err := estimate.ForecastDemand(fleet.Weather(), nil, lastDay+1+weather.Date(dayIndex))
+		demands, err := estimate.ForecastDemand(fleet.GetWeather(), nil, lastDay+1+weather.Date(dayIndex))
 		requireNoError(t, err)
 		for hour := range hourCount {
 			var expected, actual float64
@@ -196,7 +196,7 @@ func TestRealHomesMeetTheirLimits(t *testing.T) {
 	for name, limit := range map[string]float64{"london": 9.5, "swiss": 11} {
 		file, err := readings.Load(filepath.Join(dataDirectory, name, "readings.csv.gz"), readings.Options{})
 		requireNoError(t, err)
-		homes := file.Hourly()
+		homes := file.GetHourly()
 		series, err := weather.Load(filepath.Join(dataDirectory, name, "weather.csv.gz"), homes[0].Start.Location())
 		requireNoError(t, err)
 		coverage := series.GetCoverage()
@@ -214,7 +214,7 @@ func TestRealHomesMeetTheirLimits(t *testing.T) {
 		estimate := (&survey{Parameters{coverage.Last, DefaultDayCount, nil, DefaultMeanLoadKW, 1}, measured, 1, len(homes), 8, drawHome}).runRounds(t, 1)
 		var errors errorSums
 		for date := coverage.First; date <= coverage.Last; date++ {
-			if !isHeldOut(date) || series.Lookup(date) == nil {
+			if !isHeldOut(date) || series.FindDay(date) == nil {
 				continue
 			}
 			demands, err := estimate.ForecastDemand(series, nil, date)
@@ -232,8 +232,8 @@ func TestRealHomesMeetTheirLimits(t *testing.T) {
 func computeMeanReading(homes []readings.Hourly, date weather.Date, hour int) float64 {
 	var sum, count float64
 	for _, home := range homes {
-		if index := int(date - weather.DateOf(home.Start)); index >= 0 && index < home.DayCount() && features.IsPlausible(home.Day(index)[hour]) {
-			sum, count = sum+float64(home.Day(index)[hour]), count+1
+		if index := int(date - weather.ConvertToDate(home.Start)); index >= 0 && index < home.GetDayCount() && features.IsPlausible(home.GetDay(index)[hour]) {
+			sum, count = sum+float64(home.GetDay(index)[hour]), count+1
 		}
 	}
 	return sum / count

@@ -37,12 +37,12 @@ type conditions struct {
 
 // findConditions reports false if series lacks date. A missing previous day counts as equally warm.
 func findConditions(series *weather.Series, holidays calendar.Holidays, date weather.Date) (conditions, bool) {
-	found, day := conditions{date: date, weekday: holidays.GetWeekday(date)}, series.Lookup(date)
+	found, day := conditions{date: date, weekday: holidays.GetWeekday(date)}, series.FindDay(date)
 	if day == nil {
 		return found, false
 	}
 	found.Day, found.previousTemperatureC = *day, day.TemperatureC
-	if previous := series.Lookup(date - 1); previous != nil {
+	if previous := series.FindDay(date - 1); previous != nil {
 		found.previousTemperatureC = previous.TemperatureC
 	}
 	return found, true

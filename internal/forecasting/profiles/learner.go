@@ -106,13 +106,13 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 		isEmpty   = true
 	)
 	defer func() { deviation, grams = coefficients{}, [hourCount]matrix{} }()
-	firstDate, weight := weather.DateOf(home.Start), 1/float64(len(f.regressors))
+	firstDate, weight := weather.ConvertToDate(home.Start), 1/float64(len(f.regressors))
 	for index := range f.regressors {
 		dayIndex := int(f.basis.days[index].date) - int(firstDate)
-		if dayIndex < 0 || dayIndex >= home.DayCount() {
+		if dayIndex < 0 || dayIndex >= home.GetDayCount() {
 			continue
 		}
-		for hour, kWh := range home.Day(dayIndex) {
+		for hour, kWh := range home.GetDay(dayIndex) {
 			if !features.IsPlausible(kWh) {
 				continue
 			}

@@ -35,18 +35,18 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, fleet: synthetic.NewFleet(1, 1, 380)}
 	var err error
-	f.record, err = Parameters{weather.DateOf(f.fleet.Date(364)), DefaultDayCount, nil, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
+	f.record, err = Parameters{weather.ConvertToDate(f.fleet.GetDate(364)), DefaultDayCount, nil, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
 	requireNoError(t, err)
-	f.record.PublicData = f.fleet.Weather().Encode()
+	f.record.PublicData = f.fleet.GetWeather().Encode()
 	return f
 }
 
 // newHeatedHome returns a home that uses 0.5 kW, plus 0.05 kW per °C below 15, plus 0.25 kW on Sundays.
 func (f *fixture) newHeatedHome(dayCount int) *readings.Hourly {
-	home := &readings.Hourly{Start: f.fleet.Date(0)}
+	home := &readings.Hourly{Start: f.fleet.GetDate(0)}
 	for dayIndex := range dayCount {
-		kW := 0.5 + 0.05*max(0, 15-f.fleet.Weather().Lookup(weather.DateOf(home.Date(dayIndex))).TemperatureC)
-		if home.Date(dayIndex).Weekday() == time.Sunday {
+		kW := 0.5 + 0.05*max(0, 15-f.fleet.GetWeather().FindDay(weather.ConvertToDate(home.GetDate(dayIndex))).TemperatureC)
+		if home.GetDate(dayIndex).Weekday() == time.Sunday {
 			kW += 0.25
 		}
 		home.KWh = append(home.KWh, slices.Repeat([]float32{kW}, hourCount)...)
@@ -99,9 +99,9 @@ func TestProfileRecoversAKnownHome(t *testing.T) {
 	expectNear(t, "the response to sunshine", *groups[0].Sunshine, 0, 0.03)
 	expectNear(t, "the response to a Sunday", *groups[0].Sunday, 24*0.25, 0.05)
 	for dayIndex := 365; dayIndex < 380; dayIndex++ {
-		demands, err := estimate.ForecastDemand(f.fleet.Weather(), nil, weather.DateOf(home.Date(dayIndex)))
+		demands, err := estimate.ForecastDemand(f.fleet.GetWeather(), nil, weather.ConvertToDate(home.GetDate(dayIndex)))
 		requireNoError(t, err)
-		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
+		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.GetDay(dayIndex)[12]), 5)
 	}
 }
 
@@ -166,8 +166,8 @@ func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
 		input, err := forecast.DecodeInput(f.newInput())
 		requireNoError(t, err)
 		expected, actual := forecast.Score(input.Models, home, input.Weather, dayCount-QualityDayCount, dayCount), f.addRound(home).ListQualities()[0]
-		expectNear(t, "the error", actual.Error.Value, expected.MAE(), 1e-4)
-		expectNear(t, "the coverage", actual.Coverage.Value, expected.Coverage(), 1e-4)
+		expectNear(t, "the error", actual.Error.Value, expected.ComputeMAE(), 1e-4)
+		expectNear(t, "the coverage", actual.Coverage.Value, expected.ComputeCoverage(), 1e-4)
 		expectNear(t, "the stale fraction", actual.StaleFraction.Value, expectedStaleness, 1e-4)
 	}
 }
@@ -194,7 +194,7 @@ func TestUploadStaysWithinItsNormWhateverTheReadings(t *testing.T) {
 func TestHomeWithoutUsableReadingsHasNoUpdate(t *testing.T) {
 	f := newFixture(t)
 	late := f.newHeatedHome(10)
-	late.Start = f.fleet.Date(366)
+	late.Start = f.fleet.GetDate(366)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, test := range []struct {
@@ -211,10 +211,10 @@ func TestHomeWithoutUsableReadingsHasNoUpdate(t *testing.T) {
 func TestNoiseIsNotAmplifiedByUnseenWeather(t *testing.T) {
 	f := newFixture(t)
 	newWeather := func(temperatureC float32) *weather.Series {
-		return weather.FromHourly(f.fleet.Date(0), slices.Repeat([]float32{temperatureC}, 380*hourCount), nil)
+		return weather.NewSeriesFromHourly(f.fleet.GetDate(0), slices.Repeat([]float32{temperatureC}, 380*hourCount), nil)
 	}
 	f.record.PublicData = newWeather(16).Encode()
-	estimate, date := f.addRound(f.newHeatedHome(365)), weather.DateOf(f.fleet.Date(370))
+	estimate, date := f.addRound(f.newHeatedHome(365)), weather.ConvertToDate(f.fleet.GetDate(370))
 	mild, mildErr := estimate.ForecastDemand(newWeather(16), nil, date)
 	hot, hotErr := estimate.ForecastDemand(newWeather(30), nil, date)
 	requireNoError(t, errors.Join(mildErr, hotErr))
@@ -226,9 +226,9 @@ func TestNoiseIsNotAmplifiedByUnseenWeather(t *testing.T) {
 func TestForecastNeedsTheWeatherThatWasMeasured(t *testing.T) {
 	f := newFixture(t)
 	estimate := f.addRound(f.newHeatedHome(365))
-	withoutIrradiance := weather.FromHourly(f.fleet.Date(370), make([]float32, hourCount), nil)
+	withoutIrradiance := weather.NewSeriesFromHourly(f.fleet.GetDate(370), make([]float32, hourCount), nil)
 	for dayIndex, expected := range map[int]string{370: "no irradiance", 371: "no complete day"} {
-		if _, err := estimate.ForecastDemand(withoutIrradiance, nil, weather.DateOf(f.fleet.Date(dayIndex))); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := estimate.ForecastDemand(withoutIrradiance, nil, weather.ConvertToDate(f.fleet.GetDate(dayIndex))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -250,11 +250,11 @@ func TestScalingDividesTheDifferenceByMagnitude(t *testing.T) {
 func TestHolidaysCountAsSundays(t *testing.T) {
 	f := newFixture(t)
 	home, holidays := f.newHeatedHome(380), calendar.Holidays(nil)
-	for dayIndex := range home.DayCount() {
-		if date := home.Date(dayIndex); date.Weekday() == time.Monday && dayIndex%2 == 0 {
-			holidays = append(holidays, weather.DateOf(date))
+	for dayIndex := range home.GetDayCount() {
+		if date := home.GetDate(dayIndex); date.Weekday() == time.Monday && dayIndex%2 == 0 {
+			holidays = append(holidays, weather.ConvertToDate(date))
 			for hour := range hourCount {
-				home.Day(dayIndex)[hour] += 0.25
+				home.GetDay(dayIndex)[hour] += 0.25
 			}
 		}
 	}
@@ -263,12 +263,12 @@ func TestHolidaysCountAsSundays(t *testing.T) {
 	parameters.Holidays = holidays
 	f.record, err = parameters.NewRecord(time.Now())
 	requireNoError(t, err)
-	f.record.PublicData = f.fleet.Weather().Encode()
+	f.record.PublicData = f.fleet.GetWeather().Encode()
 	estimate := f.addRound(home)
 	for dayIndex := 365; dayIndex < 380; dayIndex++ {
-		demands, err := estimate.ForecastDemand(f.fleet.Weather(), holidays, weather.DateOf(home.Date(dayIndex)))
+		demands, err := estimate.ForecastDemand(f.fleet.GetWeather(), holidays, weather.ConvertToDate(home.GetDate(dayIndex)))
 		requireNoError(t, err)
-		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.Day(dayIndex)[12]), 5)
+		expectNear(t, "the demand at noon", demands[0].Expected[12], 1000*float64(home.GetDay(dayIndex)[12]), 5)
 	}
 }
 
@@ -279,7 +279,7 @@ func TestRoundingErrorsOfEqualHomesCancel(t *testing.T) {
 	home := f.newHeatedHome(30)
 	r, err := models.NewRecipe(2, 1, 1000)
 	requireNoError(t, err)
-	input, total := f.newInput(), optimizer.Total{Values: make([]int32, r.Dimension()), Count: homeCount * clipNorm}
+	input, total := f.newInput(), optimizer.Total{Values: make([]int32, r.GetDimension()), Count: homeCount * clipNorm}
 	var uploaded learner.Update
 	for range homeCount {
 		uploaded, err = NewLearner(home, forecast.NewLearner(home)).ComputeUpdate(t.Context(), input)
@@ -289,7 +289,7 @@ func TestRoundingErrorsOfEqualHomesCancel(t *testing.T) {
 			total.Values[index] += value
 		}
 	}
-	_, mean := total.DecodeMean(r.Dimension(), 1, clipNorm)
+	_, mean := total.DecodeMean(r.GetDimension(), 1, clipNorm)
 	var squaredError float64
 	for index, value := range uploaded.Values[:ValueCount] {
 		squaredError += float64((mean[index] - value) * (mean[index] - value))

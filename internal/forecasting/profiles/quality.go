@@ -58,8 +58,8 @@ func (p Parameters) encodeQuality(ctx context.Context, values []float32, home *r
 		if err != nil {
 			continue // the day has no history
 		}
-		scores.AddDay(&day, home.Day(dayIndex))
-		for hour, kWh := range home.Day(dayIndex) {
+		scores.AddDay(&day, home.GetDay(dayIndex))
+		for hour, kWh := range home.GetDay(dayIndex) {
 			if features.IsPlausible(kWh) {
 				metrics[metricBias] += float64(day.Hours[hour].Expected - kWh)
 				metrics[metricBaselineError] += math.Abs(float64(computeBaseline(home, dayIndex, hour) - kWh))
@@ -73,8 +73,8 @@ func (p Parameters) encodeQuality(ctx context.Context, values []float32, home *r
 	}
 	metrics[metricBias] /= float64(scores.HourCount)
 	metrics[metricBaselineError] /= float64(scores.HourCount)
-	metrics[metricError], metrics[metricCoverage] = scores.MAE(), scores.Coverage()
-	if weather.DateOf(home.Date(endDayIndex-1)) < p.LastDay-maxLagDayCount {
+	metrics[metricError], metrics[metricCoverage] = scores.ComputeMAE(), scores.ComputeCoverage()
+	if weather.ConvertToDate(home.GetDate(endDayIndex-1)) < p.LastDay-maxLagDayCount {
 		metrics[metricStaleness] = 1
 	}
 	for index, limits := range p.listMetricRanges() {
@@ -96,7 +96,7 @@ func findEndDayIndex(home *readings.Hourly) int {
 func computeBaseline(home *readings.Hourly, dayIndex, hour int) float32 {
 	var sum, count float32
 	for pastIndex := max(dayIndex-baselineDayCount, 0); pastIndex < dayIndex; pastIndex++ {
-		if kWh := home.Day(pastIndex)[hour]; features.IsPlausible(kWh) {
+		if kWh := home.GetDay(pastIndex)[hour]; features.IsPlausible(kWh) {
 			sum, count = sum+kWh, count+1
 		}
 	}

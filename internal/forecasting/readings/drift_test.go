@@ -21,7 +21,7 @@ func TestDriftingLoggerLosesOnlyItsOutage(t *testing.T) {
 	for column, options := range map[string]Options{"power_w": {}, "import_kwh": {Values: Cumulative, IntervalMinutes: 60}} {
 		for _, stepMilliseconds := range []int{59_500, 60_200, 61_000, 90_000, 150_000, 302_000, 905_000} {
 			step := time.Duration(stepMilliseconds) * time.Millisecond
-			for hour, kWh := range readText(t, formatDriftingLog(column, step, isLost), options).Hourly()[0].KWh[:71] {
+			for hour, kWh := range readText(t, formatDriftingLog(column, step, isLost), options).GetHourly()[0].KWh[:71] {
 				isMissing := math.IsNaN(float64(kWh))
 				if isMissing && (hour < 29 || hour > 36) || !isMissing && (hour > 30 && hour < 36 || math.Abs(float64(kWh)-0.6) > 0.002) {
 					t.Errorf("%s every %v: hour %d = %v kWh, expected 0.6 outside the outage and no value in it", column, step, hour, kWh)
@@ -36,7 +36,7 @@ func TestDriftingPowerKeepsItsHours(t *testing.T) {
 	text := formatLines("time,power_w", 61*time.Second, 1500, func(start time.Time, _ int) string {
 		return fmt.Sprint(start.Format(time.RFC3339), ",", 1000*(start.Hour()%3))
 	})
-	for hour, kWh := range readText(t, text, Options{}).Hourly()[0].KWh[:24] {
+	for hour, kWh := range readText(t, text, Options{}).GetHourly()[0].KWh[:24] {
 		if !(math.Abs(float64(kWh)-float64(hour%3)) < 0.04) {
 			t.Errorf("hour %d = %v kWh, expected %d", hour, kWh, hour%3)
 		}

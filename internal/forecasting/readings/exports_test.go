@@ -301,7 +301,7 @@ func TestIrregularRegisterIsInterpolated(t *testing.T) {
 				text += instant.Add(time.Second).Format(time.RFC3339) + ",0\n"
 			}
 		}
-		for hour, kWh := range readText(t, text, Options{Values: Cumulative}).Hourly()[0].KWh[:HoursPerDay] {
+		for hour, kWh := range readText(t, text, Options{Values: Cumulative}).GetHourly()[0].KWh[:HoursPerDay] {
 			if !(kWh > 0.9999 && kWh < 1.0001) {
 				t.Errorf("%+v: hour %d = %v kWh, expected 1", test, hour, kWh)
 			}
@@ -343,7 +343,7 @@ func TestIdleRegisters(t *testing.T) {
 	if s := file.GetSummary(); s.MissingHourCount != 0 || s.TotalKWh < dayCount*24-0.15 || s.NegativeKWh != 0.01 {
 		t.Errorf("summary = %+v", s)
 	}
-	for hour, kWh := range file.Hourly()[0].KWh {
+	for hour, kWh := range file.GetHourly()[0].KWh {
 		if !(kWh > 0.85 && kWh < 1.15) {
 			t.Errorf("hour %d = %v kWh, expected 1", hour, kWh)
 		}
@@ -365,7 +365,7 @@ func TestIdleRegistersAtRegularTimes(t *testing.T) {
 		text += fmt.Sprintf("%s,%s,%v\n", monday.Add(time.Duration(quarter+1)*time.Hour/4).Format(time.DateTime), name, values[name])
 	}
 	file := readText(t, text, Options{TimeZone: time.UTC, Values: Cumulative, ImportChannels: []string{"day", "night"}, SparseChannels: []string{allChannels}})
-	if kWh := file.Hourly()[0].KWh; !slices.Equal(kWh, slices.Repeat([]float32{1}, HoursPerDay)) {
+	if kWh := file.GetHourly()[0].KWh; !slices.Equal(kWh, slices.Repeat([]float32{1}, HoursPerDay)) {
 		t.Errorf("hours = %v, expected 1 kWh in each", kWh)
 	}
 }
@@ -400,7 +400,7 @@ func TestOutageOfOneRegisterIsAGap(t *testing.T) {
 			}
 		}
 		file := readText(t, text, Options{Values: Cumulative, ImportChannels: []string{"import house", "import annex"}, SparseChannels: []string{noChannels}})
-		for hour, kWh := range file.Hourly()[0].KWh {
+		for hour, kWh := range file.GetHourly()[0].KWh {
 			if isOutage := hour >= 30 && hour < 48; isOutage && kWh >= 0 || kWh < 1.19 || kWh > 1.21 {
 				t.Errorf("%s: hour %d = %v kWh, expected no value in the outage and 1.2 outside it", name, hour, kWh)
 			}

@@ -176,7 +176,7 @@ func checkValueAmongPadded(t *testing.T, unit, paddedFormat, cell string, expect
 		return "," + selectText(day == 1 && hour == 5, cell, fmt.Sprintf(paddedFormat, hour*11%24))
 	})
 	file := readText(t, text, Options{TimeZone: time.UTC, DecimalMark: "point"})
-	if kWh := file.Hourly()[0].KWh[HoursPerDay+5]; kWh != expectedKWh || len(file.ListWarnings()) > 0 {
+	if kWh := file.GetHourly()[0].KWh[HoursPerDay+5]; kWh != expectedKWh || len(file.ListWarnings()) > 0 {
 		t.Errorf("%s is read as %v kWh with the warnings %v, expected %v and none", cell, kWh, file.ListWarnings(), expectedKWh)
 	}
 }

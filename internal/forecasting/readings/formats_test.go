@@ -17,9 +17,9 @@ import (
 func TestNEM12(t *testing.T) {
 	text := readFixture(t, "nem12.csv")
 	file := readText(t, text, Options{SparseChannels: []string{"B1"}})
-	home := file.Hourly()[0]
+	home := file.GetHourly()[0]
 	// The first day has import and export. The second has import only, and its first hour is null.
-	if home.MeterID != "NMI0000001" || home.DayCount() != 2 || home.KWh[0] != 0.75 || !math.IsNaN(float64(home.KWh[24])) || home.KWh[25] != 1 {
+	if home.MeterID != "NMI0000001" || home.GetDayCount() != 2 || home.KWh[0] != 0.75 || !math.IsNaN(float64(home.KWh[24])) || home.KWh[25] != 1 {
 		t.Errorf("hours = %s", formatHours(file))
 	}
 	if s := file.GetSummary(); s.ReadingCount != 94 || s.PositiveKWh != 47 || s.NegativeKWh != 6 || s.IntervalMinutes != 30 {
@@ -34,7 +34,7 @@ func TestNEM12(t *testing.T) {
 func TestNEM12IntervalChange(t *testing.T) {
 	text := strings.Replace(readFixture(t, "nem12.csv"), "900\n", "200,NMI0000001,E1,1,E1,N1,S1,kWh,5,\n300,20250103,"+strings.Repeat("1,", 288)+"A\n900\n", 1)
 	file := readText(t, text, Options{SparseChannels: []string{"B1"}})
-	if kWh := file.Hourly()[0].KWh; kWh[47] != 1 || kWh[48] != 12 || file.GetSummary().IntervalMinutes != 5 {
+	if kWh := file.GetHourly()[0].KWh; kWh[47] != 1 || kWh[48] != 12 || file.GetSummary().IntervalMinutes != 5 {
 		t.Errorf("hours = %s", formatHours(file))
 	}
 }
@@ -154,9 +154,9 @@ func FuzzRead(f *testing.F) {
 		if s := file.GetSummary(); s.ReadingCount == 0 || math.IsNaN(s.TotalKWh) || !s.Start.Before(s.End) {
 			t.Errorf("summary = %+v", s)
 		}
-		for _, home := range file.Hourly() {
+		for _, home := range file.GetHourly() {
 			hasInfinity := slices.ContainsFunc(home.KWh, func(kWh float32) bool { return math.IsInf(float64(kWh), 0) })
-			if home.DayCount() == 0 || len(home.KWh)%HoursPerDay != 0 || hasInfinity {
+			if home.GetDayCount() == 0 || len(home.KWh)%HoursPerDay != 0 || hasInfinity {
 				t.Errorf("meter %q has %d values; infinity: %v", home.MeterID, len(home.KWh), hasInfinity)
 			}
 		}

@@ -44,11 +44,11 @@ func readText(t *testing.T, text string, options Options) *File {
 // formatHours lists the hours that have a value, as in "north 01-13T00=1.5".
 func formatHours(file *File) string {
 	var fields []string
-	for _, home := range file.Hourly() {
+	for _, home := range file.GetHourly() {
 		fields = append(fields, home.MeterID)
 		for index, kWh := range home.KWh {
 			if !math.IsNaN(float64(kWh)) {
-				fields = append(fields, fmt.Sprintf("%sT%02d=%.6g", home.Date(index/HoursPerDay).Format("01-02"), index%HoursPerDay, kWh))
+				fields = append(fields, fmt.Sprintf("%sT%02d=%.6g", home.GetDate(index/HoursPerDay).Format("01-02"), index%HoursPerDay, kWh))
 			}
 		}
 	}
@@ -100,7 +100,7 @@ func formatHourlyCells(columns string, getCells func(hour int) (any, any)) strin
 // checkHour expects expectedKWh at hour, and no warning.
 func checkHour(t *testing.T, file *File, hour int, expectedKWh float32) {
 	t.Helper()
-	if kWh, warnings := file.Hourly()[0].KWh[hour], omitConstantWarnings(file.ListWarnings()); kWh != expectedKWh || len(warnings) > 0 {
+	if kWh, warnings := file.GetHourly()[0].KWh[hour], omitConstantWarnings(file.ListWarnings()); kWh != expectedKWh || len(warnings) > 0 {
 		t.Errorf("hour %d = %v with the warnings %v, expected %v and none", hour, kWh, warnings, expectedKWh)
 	}
 }

@@ -28,8 +28,8 @@ func TestSeriesContinuesInLastOffset(t *testing.T) {
 		start := time.Date(2017, month, 1, 0, 0, 0, 0, zone)
 		end := start.AddDate(0, 0, 150)
 		getLocalHour := func(index int) float64 { return float64(start.Add(time.Duration(index) * time.Hour).Hour()) }
-		home := readText(t, "time,kwh\n"+formatRows(start, time.Hour, int(end.Sub(start).Hours()), time.RFC3339, getLocalHour), Options{Values: PerInterval}).Hourly()[0]
-		if actual, expected := home.Date(home.DayCount()).Format(time.RFC3339), end.Format(time.RFC3339); actual != expected {
+		home := readText(t, "time,kwh\n"+formatRows(start, time.Hour, int(end.Sub(start).Hours()), time.RFC3339, getLocalHour), Options{Values: PerInterval}).GetHourly()[0]
+		if actual, expected := home.GetDate(home.GetDayCount()).Format(time.RFC3339), end.Format(time.RFC3339); actual != expected {
 			t.Errorf("the next day starts at %s, expected %s", actual, expected)
 		}
 		for index, kWh := range home.KWh {
@@ -135,7 +135,7 @@ func TestGrowingFileLimitsItsHistory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if dayCount := home.Hourly.DayCount(); dayCount != 79 || !home.End.Equal(start.AddDate(0, 0, 150)) || home.Warnings[0].Kind != WarningHistoryLimit {
+	if dayCount := home.Hourly.GetDayCount(); dayCount != 79 || !home.End.Equal(start.AddDate(0, 0, 150)) || home.Warnings[0].Kind != WarningHistoryLimit {
 		t.Errorf("%d days until %v, warnings %v", dayCount, home.End, home.Warnings)
 	}
 }

@@ -30,18 +30,18 @@ type Hourly struct {
 	KWh []float32
 }
 
-// DayCount returns the number of days in the series.
-func (h *Hourly) DayCount() int {
+// GetDayCount returns the number of days in the series.
+func (h *Hourly) GetDayCount() int {
 	return len(h.KWh) / HoursPerDay
 }
 
-// Day returns the values of the day at dayIndex. The result aliases h.KWh.
-func (h *Hourly) Day(dayIndex int) []float32 {
+// GetDay returns the values of the day at dayIndex. The result aliases h.KWh.
+func (h *Hourly) GetDay(dayIndex int) []float32 {
 	return h.KWh[dayIndex*HoursPerDay : (dayIndex+1)*HoursPerDay]
 }
 
-// Date returns midnight of the day at dayIndex, which may lie outside the series.
-func (h *Hourly) Date(dayIndex int) time.Time {
+// GetDate returns midnight of the day at dayIndex, which may lie outside the series.
+func (h *Hourly) GetDate(dayIndex int) time.Time {
 	year, month, day := h.Start.Date()
 	return findDayStart(time.Date(year, month, day+dayIndex, 12, 0, 0, 0, h.Start.Location()))
 }

@@ -81,7 +81,7 @@ func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
 // The right result is 6 kWh and no missing hour. The file equals one that lost three rows.
 func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
 	file := readText(t, formatLongerInterval("time", func(start, _ time.Time) string { return start.Format(time.RFC3339) }), Options{})
-	if s := file.GetSummary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.Hourly()[0].KWh[2])) {
+	if s := file.GetSummary(); s.TotalKWh != 5.25 || !math.IsNaN(float64(file.GetHourly()[0].KWh[2])) {
 		t.Errorf("the limit no longer shows: summary = %+v", s)
 	}
 }

@@ -68,8 +68,8 @@ func (f *File) GetSummary() Summary {
 	return f.summary
 }
 
-// Hourly returns one series for each meter that has a reading, in the order of the file.
-func (f *File) Hourly() []Hourly {
+// GetHourly returns one series for each meter that has a reading, in the order of the file.
+func (f *File) GetHourly() []Hourly {
 	return f.homes
 }
 

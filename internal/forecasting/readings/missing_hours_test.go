@@ -16,7 +16,7 @@ func formatJuneHour(hour int) string {
 // checkMissingRange expects hourCount hours of expectedKWh, except that those from start to end are missing with a warning.
 func checkMissingRange(t *testing.T, file *File, hourCount, start, end int, expectedKWh float64) {
 	t.Helper()
-	for hour, kWh := range file.Hourly()[0].KWh[:hourCount] {
+	for hour, kWh := range file.GetHourly()[0].KWh[:hourCount] {
 		if math.IsNaN(float64(kWh)) != (hour >= start && hour < end) || math.Abs(float64(kWh)-expectedKWh) > 1e-3 {
 			t.Fatalf("hour %d = %v, expected %v except for the missing hours %d to %d", hour, kWh, expectedKWh, start, end)
 		}
@@ -173,7 +173,7 @@ func TestDailyTotalsOfTwoTariffsAreMissing(t *testing.T) {
 			text += formatJuneHour(hour) + ",24,48\n"
 		}
 	}
-	if kWh := readText(t, text, Options{ImportColumns: []string{"a_kwh", "b_kwh"}}).Hourly()[0].KWh[144]; !math.IsNaN(float64(kWh)) {
+	if kWh := readText(t, text, Options{ImportColumns: []string{"a_kwh", "b_kwh"}}).GetHourly()[0].KWh[144]; !math.IsNaN(float64(kWh)) {
 		t.Errorf("hour 144 = %v, expected a missing value", kWh)
 	}
 }

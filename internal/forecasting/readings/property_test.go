@@ -32,7 +32,7 @@ func readGeneratedHours(text string, options Options, isGrowing bool) (map[int]f
 	if err != nil {
 		return nil, err
 	}
-	home, hours := file.Hourly()[0], map[int]float64{}
+	home, hours := file.GetHourly()[0], map[int]float64{}
 	for index, kWh := range home.KWh {
 		if !math.IsNaN(float64(kWh)) {
 			hours[index+int(home.Start.Sub(monday).Hours())] = float64(kWh)

@@ -70,7 +70,7 @@ func TestJumpOfASparseRegisterIsLeftOut(t *testing.T) {
 	text := formatLines("time,import_kwh,export_kwh", 5*time.Minute, 3*288+1, func(start time.Time, index int) string {
 		return fmt.Sprint(start.Format(time.RFC3339), ",", 900+float64(index)/12, ",", map[int]string{0: "500", 590: "560"}[index])
 	})
-	for hour, kWh := range readText(t, text, Options{Values: Cumulative, SparseChannels: []string{"export_kwh"}}).Hourly()[0].KWh {
+	for hour, kWh := range readText(t, text, Options{Values: Cumulative, SparseChannels: []string{"export_kwh"}}).GetHourly()[0].KWh {
 		if math.IsNaN(float64(kWh)) != (hour < 50) || math.Abs(float64(kWh)-1) > 1e-3 {
 			t.Fatalf("hour %d = %v kWh, expected no value until hour 49 and then 1", hour, kWh)
 		}

@@ -27,7 +27,7 @@ func TestFrequentRegisterFitsMeterMemory(t *testing.T) {
 	if slices.ContainsFunc(home.Warnings, func(w Warning) bool { return w.Kind == WarningHistoryLimit }) {
 		t.Errorf("the readings have exceeded homeCapacity: %v", home.Warnings)
 	}
-	expected := readText(t, string(text), options).Hourly()[0].KWh
+	expected := readText(t, string(text), options).GetHourly()[0].KWh
 	if !slices.EqualFunc(home.Hourly.KWh, expected, func(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) }) {
 		t.Errorf("the hours are %v, expected %v", home.Hourly.KWh, expected)
 	}

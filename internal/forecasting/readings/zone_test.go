@@ -28,12 +28,12 @@ func TestConstantLoadOverAYear(t *testing.T) {
 		} {
 			t.Run(zoneName+"/"+name, func(t *testing.T) {
 				file := readText(t, "time,kW\n"+formatRows(test.start, 30*time.Minute, 366*48, test.layout, getOne), test.options)
-				home, summary := file.Hourly()[0], file.GetSummary()
-				if summary.ReadingCount != 366*48 || summary.TotalKWh != 366*24 || summary.MissingHourCount != 0 || !home.Start.Equal(start) || home.DayCount() != 366 {
-					t.Fatalf("%d days from %v, summary %+v", home.DayCount(), home.Start, summary)
+				home, summary := file.GetHourly()[0], file.GetSummary()
+				if summary.ReadingCount != 366*48 || summary.TotalKWh != 366*24 || summary.MissingHourCount != 0 || !home.Start.Equal(start) || home.GetDayCount() != 366 {
+					t.Fatalf("%d days from %v, summary %+v", home.GetDayCount(), home.Start, summary)
 				}
 				for index, kWh := range home.KWh {
-					date := home.Date(index / HoursPerDay)
+					date := home.GetDate(index / HoursPerDay)
 					isSkipped := time.Date(2024, date.Month(), date.Day(), index%HoursPerDay, 0, 0, 0, zone).Hour() != index%HoursPerDay
 					if isSkipped != math.IsNaN(float64(kWh)) || !isSkipped && kWh != 1 {
 						t.Fatalf("hour %d of %v = %v", index%HoursPerDay, date, kWh)

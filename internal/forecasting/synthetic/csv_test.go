@@ -21,7 +21,7 @@ func TestCSVRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	isClose := func(a, b float32) bool { return isSameValue(a, b) || math.Abs(float64(a-b)) < 3e-4 }
-	actual := file.Hourly()[0]
+	actual := file.GetHourly()[0]
 	if actual.MeterID != "7" || !actual.Start.Equal(home.Start) || file.GetSummary().IntervalMinutes != 15 || !slices.EqualFunc(actual.KWh, home.KWh, isClose) {
 		t.Errorf("the file reads back differently: %+v", file.GetSummary())
 	}

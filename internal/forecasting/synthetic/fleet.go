@@ -66,12 +66,12 @@ func NewFleet(seed uint64, startDayOfYear, dayCount int) *Fleet {
 			irradiance = append(irradiance, 1000*kW)
 		}
 	}
-	return &Fleet{seed: seed, start: start, days: days, forecast: weather.FromHourly(start, temperatureC, irradiance)}
+	return &Fleet{seed: seed, start: start, days: days, forecast: weather.NewSeriesFromHourly(start, temperatureC, irradiance)}
 }
 
-// Weather returns the day-ahead forecast of each of the fleet's days. It differs from the weather that
+// GetWeather returns the day-ahead forecast of each of the fleet's days. It differs from the weather that
 // the homes experience by 1.2 C and by the cloud cover. Use Series.Through to hide future days.
-func (f *Fleet) Weather() *weather.Series {
+func (f *Fleet) GetWeather() *weather.Series {
 	return f.forecast
 }
 
@@ -80,8 +80,8 @@ func (f *Fleet) GetDayCount() int {
 	return len(f.days) - 1
 }
 
-// Date returns midnight of the given day.
-func (f *Fleet) Date(day int) time.Time {
+// GetDate returns midnight of the given day.
+func (f *Fleet) GetDate(day int) time.Time {
 	return f.start.AddDate(0, 0, day)
 }
 
@@ -91,7 +91,7 @@ func (f *Fleet) Generate(home Home, firstDay, dayCount int) *readings.Hourly {
 	if firstDay < 0 || dayCount < 0 || firstDay+dayCount > f.GetDayCount() {
 		panic(fmt.Sprintf("synthetic: firstDay %d and dayCount %d exceed the fleet's %d days", firstDay, dayCount, f.GetDayCount()))
 	}
-	series := &readings.Hourly{MeterID: strconv.FormatUint(uint64(home.MeterID), 10), Start: f.Date(firstDay)}
+	series := &readings.Hourly{MeterID: strconv.FormatUint(uint64(home.MeterID), 10), Start: f.GetDate(firstDay)}
 	if home.IsEmpty {
 		return series
 	}

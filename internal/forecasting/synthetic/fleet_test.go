@@ -24,7 +24,7 @@ func TestDaysDoNotDependOnRange(t *testing.T) {
 		whole := fleet.Generate(home, 0, 120)
 		for firstDay := range 97 {
 			part := shorterFleet.Generate(home, firstDay, 3)
-			if !slices.EqualFunc(part.KWh, whole.KWh[firstDay*24:][:72], isSameValue) || !part.Start.Equal(whole.Date(firstDay)) {
+			if !slices.EqualFunc(part.KWh, whole.KWh[firstDay*24:][:72], isSameValue) || !part.Start.Equal(whole.GetDate(firstDay)) {
 				t.Fatalf("meter %d: the range from day %d differs from the whole series", meterID, firstDay)
 			}
 		}
@@ -91,7 +91,7 @@ func TestOutliersAndEmptyHomes(t *testing.T) {
 	if nanCount == 0 || scaledCount == 0 {
 		t.Errorf("%d NaN and %d scaled hours, expected some of each", nanCount, scaledCount)
 	}
-	if dayCount := fleet.Generate(Home{Defects: Defects{IsEmpty: true}}, 0, 100).DayCount(); dayCount != 0 {
+	if dayCount := fleet.Generate(Home{Defects: Defects{IsEmpty: true}}, 0, 100).GetDayCount(); dayCount != 0 {
 		t.Errorf("an empty home has %d days", dayCount)
 	}
 }
@@ -100,7 +100,7 @@ func TestWeatherForecastIsImperfect(t *testing.T) {
 	fleet := NewFleet(1, 1, 365)
 	var errorC, errorKW, totalKW float64
 	for _, day := range fleet.days[1:] {
-		forecast := fleet.Weather().Lookup(weather.DateOf(fleet.Date(day.index)))
+		forecast := fleet.GetWeather().FindDay(weather.ConvertToDate(fleet.GetDate(day.index)))
 		differenceC := forecast.TemperatureC
 		for hour := range hoursPerDay {
 			differenceC -= day.envelopeC[hour] / hoursPerDay

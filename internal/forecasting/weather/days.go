@@ -21,7 +21,7 @@ type summaryTable map[Date]*daySummary
 
 func (t summaryTable) getHour(minute int32) *hourSummary {
 	localTime := convertToTime(minute)
-	date := DateOf(localTime)
+	date := ConvertToDate(localTime)
 	if t[date] == nil {
 		t[date] = &daySummary{}
 	}

@@ -98,13 +98,13 @@ func TestDayIsRightOrAbsent(t *testing.T) {
 			continue
 		}
 		for index, mark := range c.expected + "-" {
-			date := DateOf(start) + Date(index)
-			if isPresent := series.Lookup(date) != nil; isPresent != (mark == 'x') {
+			date := ConvertToDate(start) + Date(index)
+			if isPresent := series.FindDay(date) != nil; isPresent != (mark == 'x') {
 				t.Errorf("%s: day %d has isPresent = %v, expected the days %s", name, index, isPresent, c.expected)
 			} else if isPresent {
 				code := series.codes[date-series.first]
 				hasSunshine := code.meanIrradiance == 160/irradiancePerCode && math.Abs(float64(code.noon)-12/hoursPerCode) <= 1
-				if series.Lookup(date).TemperatureC != 10 || hasSunshine == strings.HasPrefix(c.text, temperatureHeader) {
+				if series.FindDay(date).TemperatureC != 10 || hasSunshine == strings.HasPrefix(c.text, temperatureHeader) {
 					t.Errorf("%s: day %d is %+v, expected 10 °C and 160 W/m² around 12:00", name, index, code)
 				}
 			}
@@ -208,8 +208,8 @@ func TestDailyTemperaturesAreWholeDays(t *testing.T) {
 		"before hourly rows": "2026-02-28,10,\n2026-03-01,10,\n" + testRows{stepMinutes: 60}.formatHours(24, 49),
 	} {
 		series, err := parseFile(strings.NewReader(temperatureHeader+rows), time.FixedZone("", -5*3600))
-		first, second := series.Lookup(DateOf(start)), series.Lookup(DateOf(start)+1)
-		if first == nil || second == nil || first.TemperatureC != 10 || second.TemperatureC != 10 || series.Lookup(DateOf(start)+2) != nil {
+		first, second := series.FindDay(ConvertToDate(start)), series.FindDay(ConvertToDate(start)+1)
+		if first == nil || second == nil || first.TemperatureC != 10 || second.TemperatureC != 10 || series.FindDay(ConvertToDate(start)+2) != nil {
 			t.Errorf("%s: series %.80s, error %v, expected 10 °C until 2026-03-02", name, fmt.Sprint(series), err)
 		}
 	}
@@ -247,7 +247,7 @@ func TestDistantDayMayNotDisplacePastDays(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := series.CheckLastDate(DateOf(start)); (err == nil) != isValid {
+		if err := series.CheckLastDate(ConvertToDate(start)); (err == nil) != isValid {
 			t.Errorf("with the last day %s the error is %v, expected isValid = %v", lastDate, err, isValid)
 		}
 	}

@@ -182,10 +182,10 @@ func (r *tableReader) addRow(row []string) error {
 	}
 	r.rowCount, r.hasClock = r.rowCount+1, r.hasClock || localTime.Hour() != 0
 	if t.Base != csvfile.BaseWallClock {
-		r.statedOffsets[datedOffset{DateOf(localTime), t.OffsetMinutes}] = true
+		r.statedOffsets[datedOffset{ConvertToDate(localTime), t.OffsetMinutes}] = true
 	}
 	s := sample{
-		minute:        int32(DateOf(localTime))*minutesPerDay + int32(localTime.Hour()*minutesPerHour+localTime.Minute()),
+		minute:        int32(ConvertToDate(localTime))*minutesPerDay + int32(localTime.Hour()*minutesPerHour+localTime.Minute()),
 		writtenMinute: t.Minute + int32(t.OffsetMinutes),
 	}
 	r.temperatures.addSample(s, r.convertToCelsius(temperature))

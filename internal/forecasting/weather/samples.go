@@ -25,7 +25,7 @@ type sample struct {
 
 func convertToTime(minute int32) time.Time { return time.Unix(int64(minute)*60, 0).UTC() }
 
-func (s sample) getDate() Date { return DateOf(convertToTime(s.minute)) }
+func (s sample) getDate() Date { return ConvertToDate(convertToTime(s.minute)) }
 
 type sampleList []sample
 

@@ -33,8 +33,8 @@ const (
 // Date is a local calendar date.
 type Date = daily.Date
 
-// DateOf returns the calendar date of t in t's own time zone.
-func DateOf(t time.Time) Date {
+// ConvertToDate returns the calendar date of t in t's own time zone.
+func ConvertToDate(t time.Time) Date {
 	year, month, day := t.Date()
 	return Date(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerDay)
 }
@@ -86,9 +86,9 @@ func newSeries(first Date, codes []dayCode) *Series {
 	return s
 }
 
-// FromHourly returns the series of hourly values that start at midnight of start's calendar day, 24
+// NewSeriesFromHourly returns the series of hourly values that start at midnight of start's calendar day, 24
 // per day. NaN marks a missing value. irradiance is in W/m² and may be nil.
-func FromHourly(start time.Time, temperatureC, irradiance []float32) *Series {
+func NewSeriesFromHourly(start time.Time, temperatureC, irradiance []float32) *Series {
 	codes := make([]dayCode, len(temperatureC)/hoursPerDay)
 	for dayIndex := range codes {
 		var summary daySummary
@@ -101,12 +101,12 @@ func FromHourly(start time.Time, temperatureC, irradiance []float32) *Series {
 		}
 		codes[dayIndex] = summary.encode()
 	}
-	return newSeries(DateOf(start), codes)
+	return newSeries(ConvertToDate(start), codes)
 }
 
-// Lookup returns the weather of date, or nil if the series does not have it. The caller must not
+// FindDay returns the weather of date, or nil if the series does not have it. The caller must not
 // modify the result.
-func (s *Series) Lookup(date Date) *Day {
+func (s *Series) FindDay(date Date) *Day {
 	if s == nil {
 		return nil
 	}
@@ -148,7 +148,7 @@ func (s *Series) convertToRecords() *daily.Series {
 	return series
 }
 
-// GetCoverage returns the days that [Series.Lookup] finds.
+// GetCoverage returns the days that [Series.FindDay] finds.
 func (s *Series) GetCoverage() daily.Coverage { return s.convertToRecords().GetCoverage() }
 
 // Encode returns the last [daily.MaxDayCount] days in at most 1,610 bytes. A nil series has an

@@ -25,7 +25,7 @@ func newTestSeries(dayCount int) *Series {
 		temperatures = append(temperatures, float32(index/hoursPerDay%40-10))
 		irradiances = append(irradiances, float32(computeSunshine(index%hoursPerDay)))
 	}
-	return FromHourly(start, temperatures, irradiances)
+	return NewSeriesFromHourly(start, temperatures, irradiances)
 }
 
 func TestEncodeKeepsLatestDays(t *testing.T) {
@@ -34,11 +34,11 @@ func TestEncodeKeepsLatestDays(t *testing.T) {
 	if err != nil || len(encoded) > 2000 {
 		t.Fatalf("encoding has %d bytes, error %v", len(encoded), err)
 	}
-	last := DateOf(start) + 999
-	if series.Lookup(last+1) != nil || series.Lookup(last-daily.MaxDayCount) != nil || series.Lookup(last-daily.MaxDayCount+1) == nil {
+	last := ConvertToDate(start) + 999
+	if series.FindDay(last+1) != nil || series.FindDay(last-daily.MaxDayCount) != nil || series.FindDay(last-daily.MaxDayCount+1) == nil {
 		t.Error("the decoded series does not consist of the last 400 days")
 	}
-	day := series.Lookup(last)
+	day := series.FindDay(last)
 	if day.TemperatureC != 29 {
 		t.Errorf("temperature is %v, expected 29", day.TemperatureC)
 	}
@@ -50,16 +50,16 @@ func TestEncodeKeepsLatestDays(t *testing.T) {
 }
 
 func TestThroughHidesLaterDays(t *testing.T) {
-	date := DateOf(start) + 4
+	date := ConvertToDate(start) + 4
 	series := newTestSeries(10).TruncateAfter(date)
-	if series.Lookup(date) == nil || series.Lookup(date+1) != nil || series.TruncateAfter(date-5) != nil {
+	if series.FindDay(date) == nil || series.FindDay(date+1) != nil || series.TruncateAfter(date-5) != nil {
 		t.Error("the series does not end on the given date")
 	}
 }
 
 func TestNilSeriesIsEmpty(t *testing.T) {
 	series, err := Decode(nil)
-	if series != nil || err != nil || series.Lookup(0) != nil || series.Encode() != nil {
+	if series != nil || err != nil || series.FindDay(0) != nil || series.Encode() != nil {
 		t.Errorf("Decode(nil) = %v, %v", series, err)
 	}
 }
@@ -81,8 +81,8 @@ func TestLoadPlainAndGzip(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		first := DateOf(start)
-		if series.Lookup(first).TemperatureC != 2.5 || series.Lookup(first+1) != nil || series.Lookup(first+2).TemperatureC != 7 {
+		first := ConvertToDate(start)
+		if series.FindDay(first).TemperatureC != 2.5 || series.FindDay(first+1) != nil || series.FindDay(first+2).TemperatureC != 7 {
 			t.Errorf("days are %v, expected 2.5 C, none and 7 C", series.codes)
 		}
 	}

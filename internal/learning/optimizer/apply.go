@@ -34,9 +34,9 @@ type Mechanism struct {
 
 // Noise is the privacy mechanism of each meter in a round. *lattice.Parameters implements it.
 type Noise interface {
-	ClipNorm() int
+	GetClipNorm() int
 	// NoiseSigma is the deviation of the noise that each meter adds to each value.
-	NoiseSigma() float64
+	GetNoiseSigma() float64
 	// ReleaseThreshold is the noised group size from which a slot is released.
 	ReleaseThreshold(contributorCount int) float64
 }
@@ -44,8 +44,8 @@ type Noise interface {
 // NewMechanism describes a round in which contributorCount meters have added noise.
 func NewMechanism(noise Noise, contributorCount int) Mechanism {
 	return Mechanism{
-		ClipNorm:         noise.ClipNorm(),
-		NoiseDeviation:   noise.NoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(noise.ClipNorm()),
+		ClipNorm:         noise.GetClipNorm(),
+		NoiseDeviation:   noise.GetNoiseSigma() * math.Sqrt(float64(contributorCount)) / float64(noise.GetClipNorm()),
 		ReleaseThreshold: noise.ReleaseThreshold(contributorCount),
 	}
 }

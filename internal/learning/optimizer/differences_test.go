@@ -23,7 +23,7 @@ func newSignatureRecipe(slotCount, roundCount int) recipe.Recipe {
 
 // newUniformTotal returns the sum of size updates in which every value is value.
 func newUniformTotal(r recipe.Recipe, round uint32, size int, value float32) Total {
-	mean := slices.Repeat([]float32{value}, r.Dimension())
+	mean := slices.Repeat([]float32{value}, r.GetDimension())
 	rotation.Rotate(mean, round)
 	total := Total{Count: int64(size * clipNorm)}
 	for _, value := range mean {
@@ -70,7 +70,7 @@ func TestAdversarialResidualsKeepStateValid(t *testing.T) {
 		totals := make([]Total, random.Uint64()%4)
 		for slot := range totals {
 			totals[slot].Count = []int64{0, 1, 1000 * clipNorm, math.MaxInt64}[random.Uint64()%4]
-			totals[slot].Values = slices.Repeat([]int32{[]int32{math.MinInt32, 0, math.MaxInt32}[random.Uint64()%3]}, r.Dimension())
+			totals[slot].Values = slices.Repeat([]int32{[]int32{math.MinInt32, 0, math.MaxInt32}[random.Uint64()%3]}, r.GetDimension())
 		}
 		state.Apply(round, totals, []Mechanism{mechanism, noisyMechanism}[round%2])
 		if err := wire.Unmarshal(wire.Marshal(state), new(State)); err != nil {

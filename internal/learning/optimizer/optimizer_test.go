@@ -90,7 +90,7 @@ func TestAdversarialTotalsKeepStateValid(t *testing.T) {
 		totals := make([]Total, rand.IntN(4))
 		for slot := range totals {
 			totals[slot].Count = []int64{math.MinInt64, 0, 1, math.MaxInt64}[rand.IntN(4)]
-			totals[slot].Values = slices.Repeat([]int32{[]int32{math.MinInt32, 0, math.MaxInt32}[rand.IntN(3)]}, state.recipe.Dimension())
+			totals[slot].Values = slices.Repeat([]int32{[]int32{math.MinInt32, 0, math.MaxInt32}[rand.IntN(3)]}, state.recipe.GetDimension())
 		}
 		for _, metrics := range state.Apply(round*round*round*round, totals, Mechanism{ClipNorm: int(round%3) * 100}) {
 			if !(metrics.Size >= 0 && metrics.Loss >= 0 && metrics.Loss < 2) {

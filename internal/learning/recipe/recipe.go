@@ -107,15 +107,15 @@ func New(model Model, slotCount, roundCount int) (Recipe, error) {
 	return r, r.Validate()
 }
 
-// Dimension returns the length of an update: the gradient, the residual of the signature, then the metrics.
-func (r Recipe) Dimension() int { return r.WeightCount + r.SignatureCount + r.MetricCount }
+// GetDimension returns the length of an update: the gradient, the residual of the signature, then the metrics.
+func (r Recipe) GetDimension() int { return r.WeightCount + r.SignatureCount + r.MetricCount }
 
 // GetUploadDimension returns the number of values that a meter encrypts for an update.
 func (r Recipe) GetUploadDimension() int {
 	if r.HalvesGradients {
-		return r.Dimension() - r.WeightCount/2
+		return r.GetDimension() - r.WeightCount/2
 	}
-	return r.Dimension()
+	return r.GetDimension()
 }
 
 // IsSharedRound reports whether all meters train one model in round, which counts from 1.

@@ -56,7 +56,7 @@ func FuzzDecode(f *testing.F) {
 		if wire.Unmarshal(data, &decoded) != nil || decoded.Validate() != nil {
 			return
 		}
-		if !bytes.Equal(wire.Marshal(&decoded), data) || decoded.Dimension() <= 0 {
+		if !bytes.Equal(wire.Marshal(&decoded), data) || decoded.GetDimension() <= 0 {
 			t.Errorf("recipe %+v does not round-trip", decoded)
 		}
 	})

@@ -16,15 +16,15 @@ import (
 func listExtremeUpdates(r recipe.Recipe, step uint32) (updates []learner.Update) {
 	random := rand.New(rand.NewPCG(uint64(step), 0))
 	for _, value := range []float32{0, 1e-45, 1, -3, math.MaxFloat32, float32(math.Inf(1)), float32(math.NaN())} {
-		single := make([]float32, r.Dimension())
+		single := make([]float32, r.GetDimension())
 		single[random.IntN(len(single))] = value
-		updates = append(updates, learner.Update{Values: single}, learner.Update{Values: slices.Repeat([]float32{value}, r.Dimension())})
+		updates = append(updates, learner.Update{Values: single}, learner.Update{Values: slices.Repeat([]float32{value}, r.GetDimension())})
 	}
 	for _, norm := range []float64{0.9, 1, 1e30} {
-		half := drawUpdate(random, r.Dimension()-r.WeightCount/2, norm)
-		updates = append(updates, drawUpdate(random, r.Dimension(), norm), learner.Update{Values: rotation.Expand(half.Values, r.WeightCount, step)})
+		half := drawUpdate(random, r.GetDimension()-r.WeightCount/2, norm)
+		updates = append(updates, drawUpdate(random, r.GetDimension(), norm), learner.Update{Values: rotation.Expand(half.Values, r.WeightCount, step)})
 	}
-	return append(updates, learner.Update{}, drawUpdate(random, r.Dimension()-1, 1), drawUpdate(random, r.Dimension()+1, 1))
+	return append(updates, learner.Update{}, drawUpdate(random, r.GetDimension()-1, 1), drawUpdate(random, r.GetDimension()+1, 1))
 }
 
 // A contribution beyond a bound is not encrypted, so a server would see which update the learner had returned.

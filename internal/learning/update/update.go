@@ -25,7 +25,7 @@ func NewInput(r recipe.Recipe, bundle *protocol.Bundle) (learner.Input, error) {
 		return learner.Input{}, err
 	}
 	spec := learner.Spec{
-		Kind: learner.Kind(r.Kind), Name: r.Name, SlotCount: r.SlotCount, WeightCount: r.WeightCount, Dimension: r.Dimension(), Parameters: r.Parameters,
+		Kind: learner.Kind(r.Kind), Name: r.Name, SlotCount: r.SlotCount, WeightCount: r.WeightCount, Dimension: r.GetDimension(), Parameters: r.Parameters,
 		SignatureCount: r.SignatureCount, SharedRoundCount: r.SharedRoundCount,
 	}
 	if len(bundle.Measurement) > 0 {
@@ -55,19 +55,19 @@ type Normalized struct {
 // Normalize halves u if r says so, clips it to norm 1 and rotates it. If u.Values is nil, not finite or not of r.Dimension()
 // values, the values and the weight are zero; the same steps run in every case.
 func Normalize(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
-	values := make([]float32, r.Dimension())
+	values := make([]float32, r.GetDimension())
 	defer clear(values)
 	if copy(values, u.Values); r.HalvesGradients {
 		values = rotation.Halve(values, r.WeightCount, round)
 	}
-	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.Dimension(), round)
+	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.GetDimension(), round)
 }
 
 // NormalizeMeasurement is [Normalize] for a measurement, which has no gradient and uses only the first r.UploadDimension() values.
 func NormalizeMeasurement(u learner.Update, r recipe.Recipe, round uint32) *Normalized {
 	values := make([]float32, r.GetUploadDimension())
 	copy(values, u.Values)
-	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.Dimension(), round)
+	return normalizeValues(values, u.SlotIndex, len(u.Values) == r.GetDimension(), round)
 }
 
 // normalizeValues erases scaled.

@@ -26,7 +26,7 @@ func TestQuantizeKeepsBounds(t *testing.T) {
 		clipNorm, coordinateBound := bounds[0], bounds[1]
 		for round := range uint32(200) {
 			norm := []float64{1e-40, 0.5, 1.1, 1e37}[round%4]
-			values, weight := Quantize(drawUpdate(random, r.Dimension(), norm), r, round, clipNorm, coordinateBound)
+			values, weight := Quantize(drawUpdate(random, r.GetDimension(), norm), r, round, clipNorm, coordinateBound)
 			squaredNorm := 0
 			for _, value := range values {
 				squaredNorm += int(value * value)
@@ -40,7 +40,7 @@ func TestQuantizeKeepsBounds(t *testing.T) {
 
 func TestQuantizePreservesUpdate(t *testing.T) {
 	r, _ := models.NewRecipe(8, 1, 0)
-	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.Dimension(), 0.1)
+	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.GetDimension(), 0.1)
 	u.Values[5] = 0.99
 	values, _ := Quantize(u, r, 9, 128, 8)
 	restored := make([]float32, len(values))
@@ -64,12 +64,12 @@ func TestQuantizeZeroesInvalidUpdates(t *testing.T) {
 	}
 	for name, input := range map[string][]float32{
 		"nil":      nil,
-		"short":    newValues(r.Dimension()-1, 1),
-		"long":     newValues(r.Dimension()+1, 1),
-		"NaN":      newValues(r.Dimension(), math.NaN()),
-		"infinite": newValues(r.Dimension(), math.Inf(-1)),
+		"short":    newValues(r.GetDimension()-1, 1),
+		"long":     newValues(r.GetDimension()+1, 1),
+		"NaN":      newValues(r.GetDimension(), math.NaN()),
+		"infinite": newValues(r.GetDimension(), math.Inf(-1)),
 	} {
-		if values, weight := Quantize(learner.Update{Values: input}, r, 1, 128, 8); weight != 0 || !slices.Equal(values, make([]int32, r.Dimension())) {
+		if values, weight := Quantize(learner.Update{Values: input}, r, 1, 128, 8); weight != 0 || !slices.Equal(values, make([]int32, r.GetDimension())) {
 			t.Errorf("%s: weight is %d, or the values are not zero", name, weight)
 		}
 	}
@@ -84,7 +84,7 @@ func TestEnforceNormStopsAtBound(t *testing.T) {
 
 func BenchmarkQuantize(b *testing.B) {
 	r, _ := models.NewRecipe(8, 1, 0)
-	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.Dimension(), 1)
+	u := drawUpdate(rand.New(rand.NewPCG(1, 2)), r.GetDimension(), 1)
 	for b.Loop() {
 		Quantize(u, r, 1, 128, 8)
 	}

@@ -47,9 +47,9 @@ func (s *Set) computeSize(version uint8) int {
 	return computeSize(len(s.Models), len(s.Models[0]), version)
 }
 
-// EncodedSize returns the length of the encoding of r's models, unless their magnitudes differ so widely
+// ComputeEncodedSize returns the length of the encoding of r's models, unless their magnitudes differ so widely
 // that [Set.Encode] needs the longer version 1.
-func EncodedSize(r recipe.Recipe) int {
+func ComputeEncodedSize(r recipe.Recipe) int {
 	modelsSize := min(computeSize(r.SlotCount, r.WeightCount, absoluteVersion), computeSize(r.SlotCount, r.WeightCount, differenceVersion))
 	return modelsSize + centroids.GetEncodedSize(r.SlotCount, r.SignatureCount)
 }

@@ -104,8 +104,8 @@ func TestEncodeSelectsVersion(t *testing.T) {
 
 func TestDefaultModelsTake25KB(t *testing.T) {
 	set := newSimilarSet(0, slices.Repeat([]float64{0.04}, 8)...)
-	if size := len(set.Encode()); size != 25_529 || size != EncodedSize(newRecipe(set)) {
-		t.Errorf("encoding has %d bytes and EncodedSize is %d, expected 25529", size, EncodedSize(newRecipe(set)))
+	if size := len(set.Encode()); size != 25_529 || size != ComputeEncodedSize(newRecipe(set)) {
+		t.Errorf("encoding has %d bytes and EncodedSize is %d, expected 25529", size, ComputeEncodedSize(newRecipe(set)))
 	}
 }
 

@@ -19,7 +19,7 @@ func ChangeAuthority(stateDirectory string, files AuthorityFiles) (isChanged boo
 	if err != nil {
 		return false, err
 	}
-	task, err := policy.LoadTask(files.TaskPath, trust.Key())
+	task, err := policy.LoadTask(files.TaskPath, trust.GetKey())
 	if err != nil {
 		return false, err
 	}
@@ -32,11 +32,11 @@ func ChangeAuthority(stateDirectory string, files AuthorityFiles) (isChanged boo
 	if err != nil {
 		return false, err
 	}
-	_, credential, err := readIdentity(&Options{StateDirectory: stateDirectory, CredentialsPath: files.CredentialsPath}, trust.Key())
+	_, credential, err := readIdentity(&Options{StateDirectory: stateDirectory, CredentialsPath: files.CredentialsPath}, trust.GetKey())
 	if err != nil {
 		return false, err
 	}
-	if isChanged, err = meter.ChangeAuthority(storage, trust.Key(), &credential, task); err != nil {
+	if isChanged, err = meter.ChangeAuthority(storage, trust.GetKey(), &credential, task); err != nil {
 		return false, err
 	}
 	return isChanged, store.Save(storage, credentialName, &credential)

@@ -94,7 +94,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	if err := storage.updateInventory(); err != nil {
 		options.Logger.Warn("the state directory will be upgraded at its next write", "error", err)
 	}
-	keys, credential, err := loadIdentity(options, trust.Key())
+	keys, credential, err := loadIdentity(options, trust.GetKey())
 	if err != nil {
 		return err
 	}

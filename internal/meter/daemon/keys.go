@@ -55,7 +55,7 @@ func Initialize(stateDirectory string, meterID identity.MeterID) (identity.Publi
 	if err == nil {
 		err = vfs.OS.SyncDirectory(stateDirectory) // an earlier call may have been killed before its sync
 	}
-	return identity.NewMeterKeys(stored.seed).PublicKeys(), err
+	return identity.NewMeterKeys(stored.seed).GetPublicKeys(), err
 }
 
 // createSecret gives stored a new seed and saves it, unless another process has just saved one.
@@ -128,7 +128,7 @@ func readIdentity(options *Options, authority identity.PublicKey) (keys *identit
 	} else if credential, err = findCredential(options.CredentialsPath, stored.meterID); err != nil {
 		return nil, credential, err
 	}
-	if !credential.Verify(authority) || credential.SigningKey != keys.Signer.PublicKey() {
+	if !credential.Verify(authority) || credential.SigningKey != keys.Signer.GetPublicKey() {
 		return nil, credential, fmt.Errorf("the credential of meter %d is from another authority, or for other keys; "+
 			"a new authority needs its own credentials file and `blindcohort meter change-authority`", stored.meterID)
 	}

@@ -80,7 +80,7 @@ func TestTaskWithSignaturesNeedsOne(t *testing.T) {
 
 func TestRequestHasTheDocumentedFields(t *testing.T) {
 	input, path := testInput, filepath.Join(t.TempDir(), "request.json")
-	input.PublicData = weather.FromHourly(testStart, slices.Repeat([]float32{12.5}, 24), nil).Encode()
+	input.PublicData = weather.NewSeriesFromHourly(testStart, slices.Repeat([]float32{12.5}, 24), nil).Encode()
 	_, _, _ = runScript(t.Context(), "cat >"+path, input) // gives no response
 	content, _ := os.ReadFile(path)
 	for _, expected := range []string{

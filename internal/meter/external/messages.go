@@ -38,7 +38,7 @@ func EncodePublicInput(input learner.Input) ([]byte, error) {
 	input.Weather = []learner.WeatherDay{}
 	coverage := series.GetCoverage()
 	for date := coverage.First; len(input.Weather) < coverage.DayCount; date++ {
-		if day := series.Lookup(date); day != nil {
+		if day := series.FindDay(date); day != nil {
 			input.Weather = append(input.Weather, learner.WeatherDay{Date: date.String(), TemperatureC: day.TemperatureC, Irradiance: day.Irradiance})
 		}
 	}

@@ -38,7 +38,7 @@ func newRound(t *testing.T) *protocol.Round {
 func newHolder(t *testing.T, index int, storage store.Store) (*holder, *protocol.Ticket) {
 	t.Helper()
 	keys := identity.NewMeterKeys([32]byte{byte(index)})
-	credential := identity.Credential{MeterID: identity.MeterID(index), SigningKey: keys.Signer.PublicKey()}
+	credential := identity.Credential{MeterID: identity.MeterID(index), SigningKey: keys.Signer.GetPublicKey()}
 	state, err := LoadState(storage)
 	requireNoError(t, err)
 	h := &holder{Device: &device.Device{Keys: keys, Credential: credential, Compute: device.RunDirectly}, state: state, round: newRound(t), RunState: RunState{MemberIndex: index}}

@@ -56,7 +56,7 @@ func (e erasure) newNoHoursError(location *time.Location) error {
 func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 	record := erasure{id: now.UnixNano()}
 	if !readFrom.IsZero() {
-		record.readFrom = max(weather.DateOf(readFrom), 1)
+		record.readFrom = max(weather.ConvertToDate(readFrom), 1)
 	}
 	// The first removal frees a full disk for the record. The second covers a worker that has saved in between.
 	if err := errors.Join(removeHistory(stateDirectory), store.Save(store.Directory(stateDirectory), erasureName, &record), removeHistory(stateDirectory)); err != nil {

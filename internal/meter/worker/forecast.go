@@ -94,14 +94,14 @@ func computeForecast(publication *Publication, current *usableReadings, now time
 		PlannedStepCount:   publication.Recipe.RoundCount,
 	}
 	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
-		date := weather.DateOf(current.Date(dayIndex))
-		if !slices.ContainsFunc(days, func(day forecast.Day) bool { return weather.DateOf(day.Start) == date }) {
+		date := weather.ConvertToDate(current.GetDate(dayIndex))
+		if !slices.ContainsFunc(days, func(day forecast.Day) bool { return weather.ConvertToDate(day.Start) == date }) {
 			written.DayWithoutHistory = date.String()
 		}
 	}
 	// The weather is optional, but a published series must have every day of the forecast.
 	for _, day := range days {
-		if date := weather.DateOf(day.Start); input.Weather != nil && input.Weather.Lookup(date) == nil {
+		if date := weather.ConvertToDate(day.Start); input.Weather != nil && input.Weather.FindDay(date) == nil {
 			written.DayWithoutWeather = date.String()
 			break
 		}
@@ -141,7 +141,9 @@ func removeForecast(path string) error {
 // arrive late, but are not stale, get every further day up to the clock's tomorrow.
 func selectDays(home *usableReadings, now time.Time) (firstDayIndex, dayCount int) {
 	start := home.Start
-	findDayIndex := func(t time.Time) int { return int(weather.DateOf(t.In(start.Location())) - weather.DateOf(start)) }
+	findDayIndex := func(t time.Time) int {
+		return int(weather.ConvertToDate(t.In(start.Location())) - weather.ConvertToDate(start))
+	}
 	firstDayIndex, dayCount = findDayIndex(home.end), 2
 	if now.Sub(home.end) <= maxReadingsAge {
 		dayCount += max(findDayIndex(now)-firstDayIndex, 0)

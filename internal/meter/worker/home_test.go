@@ -222,7 +222,7 @@ func TestUnreadableFileIsReportedUntilItReturns(t *testing.T) {
 
 func TestProblemsAreReported(t *testing.T) {
 	newWeather := func(lastDay time.Time) *Publication {
-		return newPublication(t, weather.FromHourly(lastDay.AddDate(0, 0, -9), slices.Repeat([]float32{15}, 10*24), nil))
+		return newPublication(t, weather.NewSeriesFromHourly(lastDay.AddDate(0, 0, -9), slices.Repeat([]float32{15}, 10*24), nil))
 	}
 	for name, test := range map[string]struct {
 		edit     func(f *homeFixture)

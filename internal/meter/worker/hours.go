@@ -21,7 +21,7 @@ func getFirstHour(date weather.Date) clockHour { return clockHour(date) * readin
 
 // getClockHour returns the hour that contains t, in t's location.
 func getClockHour(t time.Time) clockHour {
-	return getFirstHour(weather.DateOf(t)) + clockHour(t.Hour())
+	return getFirstHour(weather.ConvertToDate(t)) + clockHour(t.Hour())
 }
 
 func (h clockHour) getStart(location *time.Location) time.Time {
@@ -49,7 +49,7 @@ func findHour(hours []storedHour, target clockHour) (index int, isFound bool) {
 
 // listHours returns the hours of series that have a value, from firstHour on.
 func listHours(series *readings.Hourly, firstHour clockHour) []storedHour {
-	hours, start := make([]storedHour, 0, len(series.KWh)), getFirstHour(weather.DateOf(series.Start))
+	hours, start := make([]storedHour, 0, len(series.KWh)), getFirstHour(weather.ConvertToDate(series.Start))
 	for index, kWh := range series.KWh {
 		if hour := start + clockHour(index); hour >= firstHour && !math.IsNaN(float64(kWh)) {
 			hours = append(hours, storedHour{hour, kWh, true})
@@ -67,7 +67,7 @@ func newHourly(hours []storedHour, dayCount int, location *time.Location) *readi
 		Start: clockHour(firstDay*readings.HoursPerDay + 12).getStart(location),
 		KWh:   slices.Repeat([]float32{float32(math.NaN())}, (lastDay+1-firstDay)*readings.HoursPerDay),
 	}
-	series.Start = series.Date(0) // daylight saving may skip midnight
+	series.Start = series.GetDate(0) // daylight saving may skip midnight
 	for _, stored := range hours[firstIndex:] {
 		series.KWh[int(stored.hour)-firstDay*readings.HoursPerDay] = stored.kWh
 	}
@@ -98,7 +98,7 @@ func mergeHours(stored, loaded []storedHour) []storedHour {
 
 // removeVoidHours removes the hours that the rows of loaded mark or prove as faulty.
 func removeVoidHours(hours []storedHour, loaded *readings.Home) []storedHour {
-	start := getFirstHour(weather.DateOf(loaded.Hourly.Start))
+	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
 	return slices.DeleteFunc(hours, func(stored storedHour) bool {
 		_, isVoid := slices.BinarySearch(loaded.VoidIndexes, int(stored.hour-start))
 		return isVoid

@@ -14,7 +14,7 @@ import (
 func TestWorkerUploadsALoadProfileInAMeasurementRound(t *testing.T) {
 	directory, now := t.TempDir(), time.Now()
 	writeReadings(t, directory, now.Truncate(time.Hour), 40)
-	record, err := profiles.Parameters{LastDay: weather.DateOf(now) - 1, DayCount: 30, MeanLoadKW: 1, HomeCount: 1}.NewRecord(now)
+	record, err := profiles.Parameters{LastDay: weather.ConvertToDate(now) - 1, DayCount: 30, MeanLoadKW: 1, HomeCount: 1}.NewRecord(now)
 	requireNoError(t, err)
 	publication := newPublication(t, nil)
 	publication.Bundle.Measurement = wire.Marshal(&record)

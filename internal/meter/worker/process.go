@@ -59,7 +59,7 @@ func NewProcess(command []string) *Process { return &Process{command: command} }
 
 // Train runs the worker until it has trained on publication or ctx is done.
 func (p *Process) Train(ctx context.Context, publication *Publication) (learner.Update, error) {
-	result := &response{values: make([]float32, publication.Recipe.Dimension())}
+	result := &response{values: make([]float32, publication.Recipe.GetDimension())}
 	err := secret.RunWithErasure(func() error { return p.call(ctx, &request{kind: kindTraining, publication: publication}, result) })
 	return learner.Update{SlotIndex: result.slot, Values: result.values}, err
 }

@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 	case "train": // answers only trainings
 		for requests, message := (frameReader{input: os.Stdin}), new(request); requests.readFrame(func(encoded []byte) error { return wire.Unmarshal(bytes.Clone(encoded), message) }) == nil; {
 			if message.kind == kindTraining {
-				result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.Dimension())}
+				result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.GetDimension())}
 				_, _ = os.Stdout.Write(appendFrame(nil, result)) // fails only if the test has ended
 			}
 		}
@@ -111,7 +111,7 @@ func TestWorkContinuesAcrossCalls(t *testing.T) {
 		t.Errorf("the forecast took %d calls, expected several", callCount)
 	}
 	trained, err := process.Train(t.Context(), publication)
-	if err != nil || len(trained.Values) != publication.Recipe.Dimension() || slices.Max(trained.Values) <= 0 {
+	if err != nil || len(trained.Values) != publication.Recipe.GetDimension() || slices.Max(trained.Values) <= 0 {
 		t.Errorf("the update has %d values and error %v, expected a gradient", len(trained.Values), err)
 	}
 	waitUntilStopped(t, process)

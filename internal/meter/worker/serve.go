@@ -119,7 +119,7 @@ func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 func (s *server) startTraining(ctx context.Context, message *request) (cancel func()) {
 	ctx, cancel = context.WithCancel(ctx)
 	go func() {
-		result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.Dimension())}
+		result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.GetDimension())}
 		s.sendResponse(result, catchPanic(func() error {
 			trained, err := s.computeUpdate(ctx, message.publication)
 			result.slot = trained.SlotIndex

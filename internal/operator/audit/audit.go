@@ -50,8 +50,8 @@ type auditor struct {
 }
 
 func newAuditor(trust *identity.Trust, dial func(ctx context.Context, network, address string) (net.Conn, error)) *auditor {
-	a := &auditor{trust: trust, authority: trust.Key()}
-	a.client = client.New(client.Options{TLS: trust.ClientTLS(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+	a := &auditor{trust: trust, authority: trust.GetKey()}
+	a.client = client.New(client.Options{TLS: trust.NewClientTLS(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
@@ -79,7 +79,7 @@ func VerifyReceipt(ctx context.Context, trust *identity.Trust, publicAddresses [
 	}
 	// The lease may have expired, since a receipt outlives its task. The receipt bounds its age instead.
 	lease := &task.Lease
-	if task.Policy.Sequence < receipt.Round.Sequence() {
+	if task.Policy.Sequence < receipt.Round.GetSequence() {
 		lease = new(policy.Lease)
 	}
 	evidence, err := a.verifyInclusion(ctx, publicAddresses, announcement, lease, receipt)

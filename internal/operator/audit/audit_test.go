@@ -38,7 +38,7 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 		isListed, isDialExpected bool
 	}{{1, true, true}, {1, false, false}, {7, true, false}} {
 		receipt := &protocol.Receipt{Round: protocol.NewRoundID(test.receiptSequence, 1)}
-		receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
+		receipt.Signature = node.GetReceiptSigner().Sign(receipt.ComputeDigest())
 		var isDialed atomic.Bool
 		named := []string{startServer(t, node, nil, func() { isDialed.Store(true) })}
 		allowed, expected := named, "answered 404"
@@ -59,7 +59,7 @@ func TestVerifyReceiptDialsOnlyAllowedAddresses(t *testing.T) {
 				Cursor: protocol.Cursor{Round: receipt.Round + 1}, Directory: protocol.Directory{Coordinator: named, Shards: [][]string{named}},
 			},
 		}, func() {})
-		_, err = VerifyReceipt(t.Context(), issuer.Trust(), []string{configured}, receipt)
+		_, err = VerifyReceipt(t.Context(), issuer.GetTrust(), []string{configured}, receipt)
 		if isDialed.Load() != test.isDialExpected || err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%+v: the named address was dialed: %v, with error %v; expected %q", test, isDialed.Load(), err, expected)
 		}

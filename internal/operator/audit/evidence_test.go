@@ -29,7 +29,7 @@ func TestVerifyReceiptDeniesNoUpdateOnTheWordOfAnotherServer(t *testing.T) {
 	for protocol.AssignPartition(receipt.MeterID, len(shards)) != 1 {
 		receipt.MeterID++
 	}
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
+	receipt.Signature = node.GetReceiptSigner().Sign(receipt.ComputeDigest())
 	announcement := &protocol.Announcement{Cursor: protocol.Cursor{Round: receipt.Round + 1}}
 	evidence := &protocol.Evidence{Task: *task, Manifest: protocol.Manifest{Summaries: make([]protocol.RangeSummary, len(shards))}}
 	isConfigured := make(chan struct{})
@@ -41,7 +41,7 @@ func TestVerifyReceiptDeniesNoUpdateOnTheWordOfAnotherServer(t *testing.T) {
 	stale := startServer(t, node, map[protocol.Route]wire.Message{protocol.RouteTask: task, protocol.RouteAnnouncement: new(protocol.Announcement)}, func() {})
 
 	for range 20 { // a session starts at a random address
-		_, err = VerifyReceipt(t.Context(), issuer.Trust(), []string{stale, current}, receipt)
+		_, err = VerifyReceipt(t.Context(), issuer.GetTrust(), []string{stale, current}, receipt)
 		if err == nil || !strings.Contains(err.Error(), "were lost") || strings.Contains(err.Error(), "ended without") {
 			t.Errorf("the error is %v, expected only that the receipts were lost", err)
 		}
@@ -53,7 +53,7 @@ func newTestServerIdentity(t *testing.T) (*authority.Authority, *identity.Node) 
 	releasedtest.Check(t, err)
 	certificate, err := issuer.IssueServer("test")
 	releasedtest.Check(t, err)
-	node, err := identity.ParseNode(certificate, issuer.Trust())
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
 	releasedtest.Check(t, err)
 	return issuer, node
 }
@@ -61,7 +61,7 @@ func newTestServerIdentity(t *testing.T) (*authority.Authority, *identity.Node) 
 // serveTLS returns the address of a server with node's certificate.
 func serveTLS(t *testing.T, node *identity.Node, handler http.HandlerFunc) string {
 	server := httptest.NewUnstartedServer(handler)
-	server.TLS = node.PublicTLS()
+	server.TLS = node.NewPublicTLS()
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()

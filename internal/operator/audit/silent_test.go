@@ -17,7 +17,7 @@ import (
 func TestSilentReplicasDoNotUseUpTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer, node := newTestServerIdentity(t)
-		clientTLS, serverTLS := issuer.Trust().ClientTLS(), node.PublicTLS()
+		clientTLS, serverTLS := issuer.GetTrust().NewClientTLS(), node.NewPublicTLS()
 		network, expected := nettest.NewNetwork(0), &protocol.Announcement{Cursor: protocol.Cursor{Round: 7}}
 		server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(wire.Marshal(expected)) })}
 		go func() { _ = server.Serve(tls.NewListener(network, serverTLS)) }()

@@ -22,12 +22,12 @@ import (
 func newSlowLinkAuditor(t *testing.T, handler http.HandlerFunc) *auditor {
 	issuer, node := newTestServerIdentity(t)
 	link, server := &nettest.SlowLink{Network: nettest.NewNetwork(0), BytesPerSecond: 3000}, &http.Server{Handler: handler}
-	go func() { _ = server.Serve(tls.NewListener(link.Network, node.PublicTLS())) }()
+	go func() { _ = server.Serve(tls.NewListener(link.Network, node.NewPublicTLS())) }()
 	t.Cleanup(func() {
 		_ = server.Close()
 		time.Sleep(time.Minute) // for the segments on the link
 	})
-	return newAuditor(issuer.Trust(), func(ctx context.Context, _, address string) (net.Conn, error) { return link.Dial(ctx, address) })
+	return newAuditor(issuer.GetTrust(), func(ctx context.Context, _, address string) (net.Conn, error) { return link.Dial(ctx, address) })
 }
 
 // trickleResponse sends a few bytes per second until the request ends.

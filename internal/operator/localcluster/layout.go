@@ -55,13 +55,13 @@ type Server struct {
 	ConfigPath string
 }
 
-// Name returns, for example, "shard-0.2".
-func (s *Server) Name() string { return fmt.Sprintf("%s.%d", s.Group, s.ID) }
+// GetName returns, for example, "shard-0.2".
+func (s *Server) GetName() string { return fmt.Sprintf("%s.%d", s.Group, s.ID) }
 
 // RemoveWitnessDirectory frees the tmpfs directory that [Layout.CreateServer] chose for a server, which must have stopped.
 // It keeps a directory that the user has configured.
 func (s *Server) RemoveWitnessDirectory() {
-	if strings.HasPrefix(s.WitnessDirectory, witnessPrefix+s.Name()+"-") {
+	if strings.HasPrefix(s.WitnessDirectory, witnessPrefix+s.GetName()+"-") {
 		_ = os.RemoveAll(s.WitnessDirectory) // otherwise the next boot removes it
 	}
 }
@@ -109,7 +109,7 @@ func CreateLayout(spec Spec) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = writeFiles(directory, map[string][]byte{TrustFileName: spec.Authority.TrustPEM(), OperatorFileName: operator})
+	err = writeFiles(directory, map[string][]byte{TrustFileName: spec.Authority.GetTrustPEM(), OperatorFileName: operator})
 	for err == nil && len(layout.Groups) <= spec.ShardCount {
 		_, err = layout.AddGroup(spec.Authority, spec.ReplicaCount)
 	}

@@ -27,7 +27,7 @@ func TestServersWithHostNamesListenOnAllInterfaces(t *testing.T) {
 	}
 	for index, expected := range [][2]string{{":7410", ":7411"}, {"192.0.2.2:7410", "192.0.2.2:7411"}, {"[2001:db8::3]:7410", "[2001:db8::3]:7411"}} {
 		if member := layout.Groups[1][index]; [2]string{member.PublicListenAddress, member.PeerListenAddress} != expected {
-			t.Errorf("%s listens on %s and %s, expected %v", member.Name(), member.PublicListenAddress, member.PeerListenAddress, expected)
+			t.Errorf("%s listens on %s and %s, expected %v", member.GetName(), member.PublicListenAddress, member.PeerListenAddress, expected)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (l *Layout) NewOperator() (*Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := control.NewClient(node.PeerClientTLS(), control.DialTCP)
+	client := control.NewClient(node.NewPeerClientTLS(), control.DialTCP)
 	return &Operator{client.NewGroup(ListPeerAddresses(l.Groups[0])...), client, trust, l}, nil
 }
 
@@ -55,7 +55,7 @@ func (o *Operator) Configure(ctx context.Context, schedule control.Schedule, cha
 		}
 	}
 	_, err := o.WaitForStatus(ctx, func(status *control.Status) bool {
-		return status.Round.Sequence() == change.Task.Policy.Sequence && HasCaughtUp(status)
+		return status.Round.GetSequence() == change.Task.Policy.Sequence && HasCaughtUp(status)
 	})
 	return err
 }

@@ -43,13 +43,13 @@ func (s *Server) Start(command *exec.Cmd) (*Process, error) {
 	// Many processes share this machine. With a thread per core each, their idle threads would spin.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))}, command.Environ()...)
 	if err := subprocess.Start(command); err != nil {
-		return nil, fmt.Errorf("start server %s: %w", s.Name(), err)
+		return nil, fmt.Errorf("start server %s: %w", s.GetName(), err)
 	}
 	process := &Process{Process: command.Process, done: make(chan struct{})}
 	go func() {
 		defer close(process.done)
 		if err := command.Wait(); err != nil {
-			process.err = fmt.Errorf("server %s stopped (%w); see %s", s.Name(), err, logPath)
+			process.err = fmt.Errorf("server %s stopped (%w); see %s", s.GetName(), err, logPath)
 		}
 		process.state = command.ProcessState
 	}()

@@ -36,9 +36,9 @@ func TestReleasedConfigurationsAndCertificates(t *testing.T) {
 			operator, err := identity.LoadNode(filepath.Join(directory, localcluster.OperatorFileName), trust)
 			releasedtest.Check(t, err)
 			for name, node := range map[string]*identity.Node{"server": server, "operator": operator} {
-				fields[name] = releasedtest.Fields{"name": node.GetName(), "role": node.Role().String(), "expiry": node.GetExpiry().UTC().String()}
+				fields[name] = releasedtest.Fields{"name": node.GetName(), "role": node.GetRole().String(), "expiry": node.GetExpiry().UTC().String()}
 			}
-			fields["receiptKey"] = server.ReceiptSigner().PublicKey()
+			fields["receiptKey"] = server.GetReceiptSigner().GetPublicKey()
 		})
 		release.CheckFields(t, "layout", fields)
 	})

@@ -50,11 +50,11 @@ func newScriptedGroup(t testing.TB) *scriptedGroup {
 	if err != nil {
 		t.Fatal(err)
 	}
-	node, err := identity.ParseNode(certificate, issuer.Trust())
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := &scriptedGroup{serverTLS: node.PublicTLS(), clientTLS: issuer.Trust().ClientTLS()}
+	g := &scriptedGroup{serverTLS: node.NewPublicTLS(), clientTLS: issuer.GetTrust().NewClientTLS()}
 	g.serverTLS.SessionTicketsDisabled = true // a pipe has no buffer for them
 	return g
 }

@@ -30,7 +30,7 @@ func (s *Spending) Code(c *wire.Codec) {
 
 // BoundRho returns the most that a home has spent in the budget epoch of current, the current task's policy.
 func (s *Spending) BoundRho(current *policy.Policy) float64 {
-	taskRho := float64(min(s.UploadRoundCount, current.MaxParticipations)) * current.ParticipationCost()
+	taskRho := float64(min(s.UploadRoundCount, current.MaxParticipations)) * current.ComputeParticipationCost()
 	return max(s.EarlierRho, taskRho, min(s.EarlierRho+taskRho, current.ComputeBudget()))
 }
 
@@ -40,7 +40,7 @@ func (s *Spending) CountRemainingUploads(current *policy.Policy) int {
 		return 0
 	}
 	const roundingTolerance = 1e-6 // of an upload
-	affordableCount := int((current.ComputeBudget()-s.BoundRho(current))/current.ParticipationCost() + roundingTolerance)
+	affordableCount := int((current.ComputeBudget()-s.BoundRho(current))/current.ComputeParticipationCost() + roundingTolerance)
 	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount), 0)
 }
 
@@ -51,7 +51,7 @@ func ProveRhoBound(current *policy.Policy, earlierBudgetRho float64, now time.Ti
 		return cmp.Or(FindLargestBudget(current, earlierBudgetRho), math.Inf(1))
 	}
 	drawCount := int64(current.CountDraws(now.Add(policy.MaxClockOffset)))
-	return float64(min(drawCount, int64(current.MaxParticipations))) * current.ParticipationCost()
+	return float64(min(drawCount, int64(current.MaxParticipations))) * current.ComputeParticipationCost()
 }
 
 // FindLargestBudget returns the largest budget of current and the earlier tasks of its epoch, or 0 if that is unknown.

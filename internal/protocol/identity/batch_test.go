@@ -20,9 +20,9 @@ func TestBatchFindsAnInvalidSignatureInAnyChunk(t *testing.T) {
 		var batch Batch
 		for index := range signatureCount {
 			if index == invalidIndex {
-				batch.Add(signer.PublicKey(), digest, invalid)
+				batch.Add(signer.GetPublicKey(), digest, invalid)
 			} else {
-				batch.Add(signer.PublicKey(), digest, valid)
+				batch.Add(signer.GetPublicKey(), digest, valid)
 			}
 		}
 		for range 2 {
@@ -60,7 +60,7 @@ func newRecordSignatures(meterCount int) (entries []signedDigest) {
 	for index := range meterCount {
 		digest := wire.Hash(fmt.Sprint(index))
 		for _, signer := range []*Signer{authority, NewSigner(digest)} {
-			entries = append(entries, signedDigest{signer.PublicKey(), digest, signer.Sign(digest)})
+			entries = append(entries, signedDigest{signer.GetPublicKey(), digest, signer.Sign(digest)})
 		}
 	}
 	return entries

@@ -13,24 +13,24 @@ import (
 
 func TestSignatureIsStandardEd25519(t *testing.T) {
 	signer, digest := NewSigner([32]byte{1}), wire.Hash("test")
-	key, signature := signer.PublicKey(), signer.Sign(digest)
+	key, signature := signer.GetPublicKey(), signer.Sign(digest)
 	if !ed25519.Verify(key[:], digest[:], signature[:]) || !key.Verify(digest, signature) {
 		t.Error("a valid signature was rejected")
 	}
-	if key.Verify(wire.Hash("other"), signature) || NewSigner([32]byte{2}).PublicKey().Verify(digest, signature) {
+	if key.Verify(wire.Hash("other"), signature) || NewSigner([32]byte{2}).GetPublicKey().Verify(digest, signature) {
 		t.Error("a signature was accepted for another digest or key")
 	}
 }
 
 func TestFormattedSignerShowsOnlyThePublicKey(t *testing.T) {
 	signer := NewSigner([32]byte{1})
-	if text := fmt.Sprintf("%+v", signer); text != "signer of "+signer.PublicKey().String() {
+	if text := fmt.Sprintf("%+v", signer); text != "signer of "+signer.GetPublicKey().String() {
 		t.Errorf("formatted signer is %q", text)
 	}
 }
 
 func TestValidateRejectsUnusableKeys(t *testing.T) {
-	if err := NewSigner([32]byte{1}).PublicKey().Validate(); err != nil {
+	if err := NewSigner([32]byte{1}).GetPublicKey().Validate(); err != nil {
 		t.Error(err)
 	}
 	for key, expected := range map[PublicKey]string{{0}: "small order", {1}: "small order", {2}: "not a point"} {
@@ -41,8 +41,8 @@ func TestValidateRejectsUnusableKeys(t *testing.T) {
 }
 
 func TestMeterKeysAreDeterministicAndDistinct(t *testing.T) {
-	keys := NewMeterKeys([32]byte{1}).PublicKeys()
-	if keys != NewMeterKeys([32]byte{1}).PublicKeys() || keys == NewMeterKeys([32]byte{2}).PublicKeys() {
+	keys := NewMeterKeys([32]byte{1}).GetPublicKeys()
+	if keys != NewMeterKeys([32]byte{1}).GetPublicKeys() || keys == NewMeterKeys([32]byte{2}).GetPublicKeys() {
 		t.Error("the keys are not a one-to-one function of the seed")
 	}
 	if keys.SigningKey == PublicKey(keys.VRFKey) {
@@ -51,7 +51,7 @@ func TestMeterKeysAreDeterministicAndDistinct(t *testing.T) {
 }
 
 func newSignedCredential(authority *Signer) Credential {
-	keys := NewMeterKeys([32]byte{1}).PublicKeys()
+	keys := NewMeterKeys([32]byte{1}).GetPublicKeys()
 	credential := Credential{MeterID: 0x01020304, SigningKey: keys.SigningKey, VRFKey: keys.VRFKey, Eligible: true, FirstSequence: 5, MinRevocationSequence: 6}
 	credential.Signature = authority.Sign(credential.ComputeDigest())
 	return credential
@@ -71,14 +71,14 @@ func TestCredentialLayout(t *testing.T) {
 func TestCredentialSignatureCoversEveryByte(t *testing.T) {
 	authority := NewSigner([32]byte{9})
 	credential := newSignedCredential(authority)
-	if !credential.Verify(authority.PublicKey()) {
+	if !credential.Verify(authority.GetPublicKey()) {
 		t.Fatal("a valid credential was rejected")
 	}
 	for index := range wire.Marshal(&credential) {
 		encoded := wire.Marshal(&credential)
 		encoded[index] ^= 1
 		var modified Credential
-		if wire.Unmarshal(encoded, &modified) == nil && modified.Verify(authority.PublicKey()) {
+		if wire.Unmarshal(encoded, &modified) == nil && modified.Verify(authority.GetPublicKey()) {
 			t.Errorf("a credential with byte %d modified was accepted", index)
 		}
 	}
@@ -96,7 +96,7 @@ func FuzzCredential(f *testing.F) {
 }
 
 func FuzzPublicKeyText(f *testing.F) {
-	f.Add(strings.ToUpper(NewSigner([32]byte{1}).PublicKey().String()))
+	f.Add(strings.ToUpper(NewSigner([32]byte{1}).GetPublicKey().String()))
 	f.Fuzz(func(t *testing.T, text string) {
 		var key PublicKey
 		if key.UnmarshalText([]byte(text)) != nil {

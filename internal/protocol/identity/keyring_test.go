@@ -35,14 +35,14 @@ func (a storedAuthority) changeKeyring(change func(*authority.Registry) error) *
 	releasedtest.Check(a.t, err)
 	defer registry.Close()
 	releasedtest.Check(a.t, change(registry))
-	return registry.Trust().GetKeyring()
+	return registry.GetTrust().GetKeyring()
 }
 
 func (a storedAuthority) issueServer(name string) ([]byte, *identity.Node) {
 	issuer := a.openAuthority()
 	file, err := issuer.IssueServer(name)
 	releasedtest.Check(a.t, err)
-	node, err := identity.ParseNode(file, issuer.Trust())
+	node, err := identity.ParseNode(file, issuer.GetTrust())
 	releasedtest.Check(a.t, err)
 	return file, node
 }
@@ -81,10 +81,10 @@ func TestRevokedServerIsRefusedInNewAndResumedSessions(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newStoredAuthority(t)
-			trust := a.openAuthority().Trust()
+			trust := a.openAuthority().GetTrust()
 			file, revoked := a.issueServer("a")
 			_, other := a.issueServer("b")
-			clientConfig, serverConfig := trust.ClientTLS(), revoked.PublicTLS()
+			clientConfig, serverConfig := trust.NewClientTLS(), revoked.NewPublicTLS()
 			clientConfig.SessionTicketsDisabled, clientConfig.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
 			for _, expected := range []bool{false, true} {
 				if didResume, err := resumeSession(t, clientConfig, serverConfig); err != nil || didResume != expected {
@@ -93,20 +93,20 @@ func TestRevokedServerIsRefusedInNewAndResumedSessions(t *testing.T) {
 			}
 			adoptKeyring(t, trust, a.changeKeyring(func(r *authority.Registry) error { return revoke(r, file) }))
 			_, resumedErr := resumeSession(t, clientConfig, serverConfig)
-			_, parseErr := identity.ParseNode(file, a.openAuthority().Trust())
+			_, parseErr := identity.ParseNode(file, a.openAuthority().GetTrust())
 			_, renewed := a.issueServer("a")
 			for name, err := range map[string]error{
 				"resumed session": resumedErr,
-				"new session":     runHandshake(t, trust.ClientTLS(), serverConfig).err,
-				"as a client":     runHandshake(t, revoked.PeerClientTLS(), renewed.PeerServerTLS()).err,
+				"new session":     runHandshake(t, trust.NewClientTLS(), serverConfig).err,
+				"as a client":     runHandshake(t, revoked.NewPeerClientTLS(), renewed.NewPeerServerTLS()).err,
 				"start":           parseErr,
 			} {
 				if !errors.Is(err, identity.ErrCertificateRevoked) {
 					t.Errorf("%s: error is %v, expected a revocation", name, err)
 				}
 			}
-			releasedtest.Check(t, runHandshake(t, trust.ClientTLS(), renewed.PublicTLS()).err)
-			releasedtest.Check(t, runHandshake(t, trust.ClientTLS(), other.PublicTLS()).err)
+			releasedtest.Check(t, runHandshake(t, trust.NewClientTLS(), renewed.NewPublicTLS()).err)
+			releasedtest.Check(t, runHandshake(t, trust.NewClientTLS(), other.NewPublicTLS()).err)
 		})
 	}
 }
@@ -114,7 +114,7 @@ func TestRevokedServerIsRefusedInNewAndResumedSessions(t *testing.T) {
 func TestTrustNeverReturnsToAnOlderKeyring(t *testing.T) {
 	a := newStoredAuthority(t)
 	first, second := a.changeKeyring((*authority.Registry).RotateReceiptKey), a.changeKeyring((*authority.Registry).RotateReceiptKey)
-	trust, err := identity.ParseTrust(a.openAuthority().TrustPEM())
+	trust, err := identity.ParseTrust(a.openAuthority().GetTrustPEM())
 	releasedtest.Check(t, err)
 	for _, older := range []*identity.Keyring{first, {}} {
 		if _, err := trust.AdoptKeyring(older); !errors.Is(err, identity.ErrKeyringOutdated) {
@@ -131,7 +131,7 @@ func TestTrustNeverReturnsToAnOlderKeyring(t *testing.T) {
 func TestTrustFileWithDamagedKeyringIsRefused(t *testing.T) {
 	a := newStoredAuthority(t)
 	a.changeKeyring((*authority.Registry).RotateReceiptKey)
-	file := a.openAuthority().TrustPEM()
+	file := a.openAuthority().GetTrustPEM()
 	if _, err := identity.ParseTrust(file[:bytes.LastIndex(file, []byte("-----END"))]); err == nil {
 		t.Error("a trust file with a truncated keyring is accepted")
 	}

@@ -26,9 +26,9 @@ func NewMeterKeys(seed [32]byte) *MeterKeys {
 	}
 }
 
-// PublicKeys returns what the authority needs to enroll the meter.
-func (k *MeterKeys) PublicKeys() PublicKeys {
-	return PublicKeys{SigningKey: k.Signer.PublicKey(), VRFKey: k.VRF.GetPublicKey()}
+// GetPublicKeys returns what the authority needs to enroll the meter.
+func (k *MeterKeys) GetPublicKeys() PublicKeys {
+	return PublicKeys{SigningKey: k.Signer.GetPublicKey(), VRFKey: k.VRF.GetPublicKey()}
 }
 
 // PublicKeys is the public half of [MeterKeys].

@@ -23,8 +23,8 @@ const (
 // String returns "none", "server" or "operator".
 func (r Role) String() string { return [...]string{"none", "server", "operator"}[r] }
 
-// PeerRole returns the role of a connection's peer. The state may be nil.
-func PeerRole(state *tls.ConnectionState) Role {
+// GetPeerRole returns the role of a connection's peer. The state may be nil.
+func GetPeerRole(state *tls.ConnectionState) Role {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return RoleNone
 	}
@@ -74,7 +74,7 @@ func ParseNode(data []byte, trust *Trust) (*Node, error) {
 	if err := node.CheckRevocation(); err != nil {
 		return nil, err
 	}
-	if node.Role() == RoleServer {
+	if node.GetRole() == RoleServer {
 		seed, _ := FindPEMBlock(data, ReceiptKeyBlockType)
 		if len(seed) != ed25519.SeedSize {
 			return nil, fmt.Errorf("server %q has no PEM block %s of %d bytes", node.GetName(), ReceiptKeyBlockType, ed25519.SeedSize)
@@ -95,19 +95,19 @@ func (n *Node) CheckRevocation() error {
 // GetName returns the name that the certificate was issued to.
 func (n *Node) GetName() string { return n.certificate.Leaf.Subject.CommonName }
 
-// Role returns [RoleServer] or [RoleOperator].
-func (n *Node) Role() Role { return GetCertificateRole(n.certificate.Leaf) }
+// GetRole returns [RoleServer] or [RoleOperator].
+func (n *Node) GetRole() Role { return GetCertificateRole(n.certificate.Leaf) }
 
 // GetExpiry returns the end of the certificate's validity.
 func (n *Node) GetExpiry() time.Time { return n.certificate.Leaf.NotAfter }
 
-// ReceiptSigner returns the key with which all servers of a deployment sign receipts. It is nil for
+// GetReceiptSigner returns the key with which all servers of a deployment sign receipts. It is nil for
 // an operator.
-func (n *Node) ReceiptSigner() *Signer { return n.receiptSigner }
+func (n *Node) GetReceiptSigner() *Signer { return n.receiptSigner }
 
-// PublicTLS returns a new configuration for the listener that meters connect to. It issues session tickets,
+// NewPublicTLS returns a new configuration for the listener that meters connect to. It issues session tickets,
 // under keys that exist only in the process's memory.
-func (n *Node) PublicTLS() *tls.Config {
+func (n *Node) NewPublicTLS() *tls.Config {
 	config := n.newServerTLS()
 	config.SessionTicketsDisabled = false
 	return config
@@ -119,9 +119,9 @@ func (n *Node) newServerTLS() *tls.Config {
 	return config
 }
 
-// PeerServerTLS returns a new configuration for a listener that requires a client certificate of
-// the authority. It admits servers and operators: authorize each request with [PeerRole].
-func (n *Node) PeerServerTLS() *tls.Config {
+// NewPeerServerTLS returns a new configuration for a listener that requires a client certificate of
+// the authority. It admits servers and operators: authorize each request with [GetPeerRole].
+func (n *Node) NewPeerServerTLS() *tls.Config {
 	config := n.newServerTLS()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = n.trust.roots
@@ -129,9 +129,9 @@ func (n *Node) PeerServerTLS() *tls.Config {
 	return config
 }
 
-// PeerClientTLS returns a new configuration for connecting to a server with the node's certificate.
-func (n *Node) PeerClientTLS() *tls.Config {
-	config := n.trust.ClientTLS()
+// NewPeerClientTLS returns a new configuration for connecting to a server with the node's certificate.
+func (n *Node) NewPeerClientTLS() *tls.Config {
+	config := n.trust.NewClientTLS()
 	config.Certificates = []tls.Certificate{n.certificate}
 	return config
 }

@@ -33,8 +33,8 @@ func newDeployment(t testing.TB) *deployment {
 	var errs [4]error
 	d.serverFile, errs[0] = root.IssueServer("shard-0-a")
 	d.operatorFile, errs[1] = root.IssueOperator("alice")
-	d.server, errs[2] = identity.ParseNode(d.serverFile, root.Trust())
-	d.operator, errs[3] = identity.ParseNode(d.operatorFile, root.Trust())
+	d.server, errs[2] = identity.ParseNode(d.serverFile, root.GetTrust())
+	d.operator, errs[3] = identity.ParseNode(d.operatorFile, root.GetTrust())
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +92,7 @@ func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) handshak
 
 func TestMeterHandshakeIsSmall(t *testing.T) {
 	d := newDeployment(t)
-	result := runHandshake(t, d.root.Trust().ClientTLS(), d.server.PublicTLS())
+	result := runHandshake(t, d.root.GetTrust().NewClientTLS(), d.server.NewPublicTLS())
 	if result.err != nil {
 		t.Fatal(result.err)
 	}
@@ -104,7 +104,7 @@ func TestMeterHandshakeIsSmall(t *testing.T) {
 	if result.byteCount > 1200 {
 		t.Errorf("the handshake has %d bytes, expected at most 1200", result.byteCount)
 	}
-	if role := identity.PeerRole(&result.serverState); role != identity.RoleNone {
+	if role := identity.GetPeerRole(&result.serverState); role != identity.RoleNone {
 		t.Errorf("a meter has role %v", role)
 	}
 }
@@ -112,25 +112,25 @@ func TestMeterHandshakeIsSmall(t *testing.T) {
 func TestPeerRole(t *testing.T) {
 	d := newDeployment(t)
 	for expected, node := range map[identity.Role]*identity.Node{identity.RoleServer: d.server, identity.RoleOperator: d.operator} {
-		result := runHandshake(t, node.PeerClientTLS(), d.server.PeerServerTLS())
-		if actual := identity.PeerRole(&result.serverState); result.err != nil || actual != expected {
+		result := runHandshake(t, node.NewPeerClientTLS(), d.server.NewPeerServerTLS())
+		if actual := identity.GetPeerRole(&result.serverState); result.err != nil || actual != expected {
 			t.Errorf("role is %v (error %v), expected %v", actual, result.err, expected)
 		}
 	}
-	if role := identity.PeerRole(nil); role != identity.RoleNone {
+	if role := identity.GetPeerRole(nil); role != identity.RoleNone {
 		t.Errorf("a plaintext connection has role %v", role)
 	}
 }
 
 func TestHandshakeRejectsUnauthorizedParties(t *testing.T) {
 	d, other := newDeployment(t), newDeployment(t)
-	foreignClient := d.root.Trust().ClientTLS()
-	foreignClient.Certificates = other.server.PeerClientTLS().Certificates
+	foreignClient := d.root.GetTrust().NewClientTLS()
+	foreignClient.Certificates = other.server.NewPeerClientTLS().Certificates
 	for name, configs := range map[string][2]*tls.Config{
-		"server of another authority": {d.root.Trust().ClientTLS(), other.server.PublicTLS()},
-		"operator as a server":        {d.root.Trust().ClientTLS(), d.operator.PublicTLS()},
-		"peer without a certificate":  {d.root.Trust().ClientTLS(), d.server.PeerServerTLS()},
-		"peer of another authority":   {foreignClient, d.server.PeerServerTLS()},
+		"server of another authority": {d.root.GetTrust().NewClientTLS(), other.server.NewPublicTLS()},
+		"operator as a server":        {d.root.GetTrust().NewClientTLS(), d.operator.NewPublicTLS()},
+		"peer without a certificate":  {d.root.GetTrust().NewClientTLS(), d.server.NewPeerServerTLS()},
+		"peer of another authority":   {foreignClient, d.server.NewPeerServerTLS()},
 	} {
 		if runHandshake(t, configs[0], configs[1]).err == nil {
 			t.Errorf("%s: the handshake succeeded", name)
@@ -141,9 +141,9 @@ func TestHandshakeRejectsUnauthorizedParties(t *testing.T) {
 func TestHandshakeToleratesClockSkew(t *testing.T) {
 	d := newDeployment(t)
 	for skew, expected := range map[time.Duration]bool{-6 * authority.Day: true, -8 * authority.Day: false} {
-		config := d.root.Trust().ClientTLS()
+		config := d.root.GetTrust().NewClientTLS()
 		config.Time = func() time.Time { return time.Now().Add(skew) }
-		if err := runHandshake(t, config, d.server.PublicTLS()).err; (err == nil) != expected {
+		if err := runHandshake(t, config, d.server.NewPublicTLS()).err; (err == nil) != expected {
 			t.Errorf("skew %v: error is %v", skew, err)
 		}
 	}
@@ -151,10 +151,10 @@ func TestHandshakeToleratesClockSkew(t *testing.T) {
 
 func TestOnlyServersHoldTheReceiptKey(t *testing.T) {
 	d := newDeployment(t)
-	if d.server.ReceiptSigner().PublicKey() != d.root.GetReceiptKey() {
+	if d.server.GetReceiptSigner().GetPublicKey() != d.root.GetReceiptKey() {
 		t.Error("the server's receipt key is not the deployment's")
 	}
-	if d.operator.ReceiptSigner() != nil || bytes.Contains(d.operatorFile, []byte(identity.ReceiptKeyBlockType)) {
+	if d.operator.GetReceiptSigner() != nil || bytes.Contains(d.operatorFile, []byte(identity.ReceiptKeyBlockType)) {
 		t.Error("an operator holds the receipt key")
 	}
 }
@@ -163,14 +163,14 @@ func TestLoadNamesTheCause(t *testing.T) {
 	d := newDeployment(t)
 	path := filepath.Join(t.TempDir(), "file.pem")
 	withoutReceiptKey, _, _ := bytes.Cut(d.serverFile, []byte("-----BEGIN "+identity.ReceiptKeyBlockType))
-	loadNode := func() error { _, err := identity.LoadNode(path, d.root.Trust()); return err }
+	loadNode := func() error { _, err := identity.LoadNode(path, d.root.GetTrust()); return err }
 	loadTrust := func() error { _, err := identity.LoadTrust(path); return err }
 	for _, test := range []struct {
 		load     func() error
 		content  []byte
 		expected string
 	}{
-		{loadNode, d.root.TrustPEM(), "private key"},
+		{loadNode, d.root.GetTrustPEM(), "private key"},
 		{loadNode, withoutReceiptKey, identity.ReceiptKeyBlockType},
 		{loadNode, newDeployment(t).serverFile, "unknown authority"},
 		{loadTrust, nil, "no PEM block"},
@@ -189,18 +189,18 @@ func TestExpiredCertificateIsRefusedUntilRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDeployment(t)
 		time.Sleep(time.Until(d.server.GetExpiry()) + time.Second)
-		if _, err := identity.ParseNode(d.serverFile, d.root.Trust()); err == nil || !strings.Contains(err.Error(), "expired") {
+		if _, err := identity.ParseNode(d.serverFile, d.root.GetTrust()); err == nil || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("error is %v, expected an expired certificate", err)
 		}
 		renewed, err := d.root.Renew(d.serverFile, authority.Day)
 		if err != nil {
 			t.Fatal(err)
 		}
-		node, err := identity.ParseNode(renewed, d.root.Trust())
+		node, err := identity.ParseNode(renewed, d.root.GetTrust())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if node.GetName() != d.server.GetName() || node.ReceiptSigner().PublicKey() != d.root.GetReceiptKey() {
+		if node.GetName() != d.server.GetName() || node.GetReceiptSigner().GetPublicKey() != d.root.GetReceiptKey() {
 			t.Errorf("renewal changed the name to %q, or the receipt key", node.GetName())
 		}
 	})
@@ -208,16 +208,16 @@ func TestExpiredCertificateIsRefusedUntilRenewed(t *testing.T) {
 
 func FuzzParsePEM(f *testing.F) {
 	d := newDeployment(f)
-	for _, seed := range [][]byte{d.serverFile, d.operatorFile, d.root.TrustPEM()} {
+	for _, seed := range [][]byte{d.serverFile, d.operatorFile, d.root.GetTrustPEM()} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if trust, err := identity.ParseTrust(data); err == nil && !trust.GetCertificate().IsCA {
 			t.Error("a certificate that is no CA was accepted as the root")
 		}
-		node, err := identity.ParseNode(data, d.root.Trust())
-		if err == nil && (node.ReceiptSigner() != nil) != (node.Role() == identity.RoleServer) {
-			t.Errorf("role %v has receipt signer %v", node.Role(), node.ReceiptSigner())
+		node, err := identity.ParseNode(data, d.root.GetTrust())
+		if err == nil && (node.GetReceiptSigner() != nil) != (node.GetRole() == identity.RoleServer) {
+			t.Errorf("role %v has receipt signer %v", node.GetRole(), node.GetReceiptSigner())
 		}
 	})
 }

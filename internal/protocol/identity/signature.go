@@ -85,11 +85,11 @@ func NewSigner(seed [32]byte) *Signer {
 	return &Signer{key: append(make([]byte, 0, allocationSize), key...)}
 }
 
-// PublicKey returns the key that verifies s's signatures.
-func (s *Signer) PublicKey() PublicKey { return PublicKey(s.key[ed25519.SeedSize:]) }
+// GetPublicKey returns the key that verifies s's signatures.
+func (s *Signer) GetPublicKey() PublicKey { return PublicKey(s.key[ed25519.SeedSize:]) }
 
 // Sign returns the deterministic signature of digest.
 func (s *Signer) Sign(digest wire.Digest) Signature { return Signature(ed25519.Sign(s.key, digest[:])) }
 
 // String names the public key, so that formatting a Signer never prints the private key.
-func (s *Signer) String() string { return "signer of " + s.PublicKey().String() }
+func (s *Signer) String() string { return "signer of " + s.GetPublicKey().String() }

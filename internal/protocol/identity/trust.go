@@ -137,14 +137,14 @@ func HasPrivateKey(path string) (bool, error) {
 	return found, err
 }
 
-// Key returns the authority's public key.
-func (t *Trust) Key() PublicKey { return t.key }
+// GetKey returns the authority's public key.
+func (t *Trust) GetKey() PublicKey { return t.key }
 
 // GetCertificate returns the root certificate, which the caller must not modify.
 func (t *Trust) GetCertificate() *x509.Certificate { return t.root }
 
-// ClientTLS returns a new configuration for connecting to any server without a client certificate.
-func (t *Trust) ClientTLS() *tls.Config {
+// NewClientTLS returns a new configuration for connecting to any server without a client certificate.
+func (t *Trust) NewClientTLS() *tls.Config {
 	config := newTLSConfig()
 	config.RootCAs = t.roots
 	config.ServerName = ServerName

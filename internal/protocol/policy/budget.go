@@ -7,8 +7,8 @@ import (
 	"blindcohort/internal/protocol/privacy"
 )
 
-// ParticipationCost returns the zCDP rho that one upload costs.
-func (p *Policy) ParticipationCost() float64 {
+// ComputeParticipationCost returns the zCDP rho that one upload costs.
+func (p *Policy) ComputeParticipationCost() float64 {
 	return privacy.ComputeParticipationCost(p.NoiseMultiplier)
 }
 
@@ -29,12 +29,12 @@ func (p *Policy) ComputeFailureCost() (float64, error) {
 			return 0, err
 		}
 		distance := float64(p.MaxRosterSize) * max(smallest.ComputeNoiseDistance(), largest.ComputeNoiseDistance())
-		return privacy.ComputeNoiseFailureProbability(distance, p.ParticipationCost()) + largest.ComputeExposureProbability(), nil
+		return privacy.ComputeNoiseFailureProbability(distance, p.ComputeParticipationCost()) + largest.ComputeExposureProbability(), nil
 	})
 }
 
 func (p *Policy) checkBudget() error {
-	if cost := p.ParticipationCost(); float64(p.MaxParticipations)*cost <= p.ComputeBudget() {
+	if cost := p.ComputeParticipationCost(); float64(p.MaxParticipations)*cost <= p.ComputeBudget() {
 		return nil
 	}
 	required := privacy.ComputeNoiseMultiplier(p.Epsilon, p.Delta, p.MaxParticipations)

@@ -8,9 +8,9 @@ import (
 	"blindcohort/internal/protocol/privacy"
 )
 
-// LatticeSpec returns the input of [lattice.Derive] for a round with the given roster size. It leaves
+// GetLatticeSpec returns the input of [lattice.Derive] for a round with the given roster size. It leaves
 // room for every stolen key of the round to upload at the proved bounds, and for all dealers but one to deal at theirs.
-func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
+func (p *Policy) GetLatticeSpec(rosterSize int) lattice.Spec {
 	spec := lattice.Spec{
 		Seed:              p.Seed,
 		SlotCount:         p.Recipe.SlotCount,
@@ -33,8 +33,8 @@ func (p *Policy) LatticeSpec(rosterSize int) lattice.Spec {
 // deriveExtremeParameters derives the encryption parameters at both roster bounds. The noise per meter
 // is highest at the lower bound, and the sums are widest at the upper.
 func (p *Policy) deriveExtremeParameters() (smallest, largest *lattice.Parameters, err error) {
-	if largest, err = lattice.Derive(p.LatticeSpec(p.MaxRosterSize)); err == nil {
-		smallest, err = lattice.Derive(p.LatticeSpec(p.MinRosterSize))
+	if largest, err = lattice.Derive(p.GetLatticeSpec(p.MaxRosterSize)); err == nil {
+		smallest, err = lattice.Derive(p.GetLatticeSpec(p.MinRosterSize))
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("no secure encryption parameters for rosters of %d to %d: %w; lower stolen_key_bound, "+
@@ -54,12 +54,12 @@ func (p *Policy) checkEncryption() error {
 			"min_roster_size or epsilon, or lower max_participations, slot_count or the model size", p.MinRosterSize, err)
 	}
 	for _, parameters := range []*lattice.Parameters{smallest, largest} {
-		rosterSize := parameters.Spec().RosterSize
+		rosterSize := parameters.GetSpec().RosterSize
 		// A home's data reaches two slots: its own, and the one that it has in the adjacent input.
-		gap := privacy.SumGap(parameters.NoiseSigma(), rosterSize, 2*(p.Recipe.GetUploadDimension()+1))
+		gap := privacy.SumGap(parameters.GetNoiseSigma(), rosterSize, 2*(p.Recipe.GetUploadDimension()+1))
 		if gap > privacy.SumGapAllowance {
 			return fmt.Errorf("noise of sigma %v per meter costs an extra rho of %g in a roster of %d, above the allowance %g",
-				parameters.NoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)
+				parameters.GetNoiseSigma(), gap, rosterSize, privacy.SumGapAllowance)
 		}
 	}
 	return nil

@@ -50,7 +50,7 @@ func TestPermittedNumbersHaveMaxRoundSortitionInputs(t *testing.T) {
 	p, inputs := newNumberedPolicy(3*time.Second, 20), map[string]bool{}
 	for number := range uint32(10_000) {
 		if p.CheckNumber(number) == nil {
-			inputs[string(p.SortitionInput(number))] = true
+			inputs[string(p.GetSortitionInput(number))] = true
 		}
 	}
 	if len(inputs) != int(p.MaxRound) {

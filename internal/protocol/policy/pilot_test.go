@@ -40,9 +40,9 @@ func TestCheckPopulation(t *testing.T) {
 func TestPopulationLimitFollowsCaptureBound(t *testing.T) {
 	p := newPolicy(t, 28_000)
 	p.StolenKeyBound = p.ComputePopulationLimit().EligibleCount / MetersPerStolenKey
-	atLimit := p.CaptureProbability()
+	atLimit := p.ComputeCaptureProbability()
 	p.StolenKeyBound++
-	if aboveLimit := p.CaptureProbability(); atLimit > MaxCaptureProbability || aboveLimit <= MaxCaptureProbability {
+	if aboveLimit := p.ComputeCaptureProbability(); atLimit > MaxCaptureProbability || aboveLimit <= MaxCaptureProbability {
 		t.Errorf("capture probability is %g at the limit and %g above it, expected %g in between", atLimit, aboveLimit, MaxCaptureProbability)
 	}
 }

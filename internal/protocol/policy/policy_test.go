@@ -24,7 +24,7 @@ func newRequest(t testing.TB, minRosterSize int) Request {
 		MaxRosterSize:    minRosterSize * 3 / 2,
 		EligibleFraction: 1,
 		Recipe:           defaultRecipe,
-		ReceiptKey:       identity.NewSigner([32]byte{2}).PublicKey(),
+		ReceiptKey:       identity.NewSigner([32]byte{2}).GetPublicKey(),
 		Sequence:         3,
 		BudgetEpoch:      1,
 	}
@@ -70,7 +70,7 @@ func TestPlanIsSafeAndLiveAtEveryFleetSize(t *testing.T) {
 			if err != nil {
 				t.Fatalf("roster %d, eligible fraction %v: %v", minRosterSize, eligibleFraction, err)
 			}
-			if shortfall := p.TicketShortfallProbability(minRosterSize, eligibleFraction); shortfall > 1e-7 {
+			if shortfall := p.ComputeTicketShortfallProbability(minRosterSize, eligibleFraction); shortfall > 1e-7 {
 				t.Errorf("roster %d: too few tickets with probability %g", minRosterSize, shortfall)
 			}
 			if p.StolenKeyBound++; p.StolenKeyBound <= minRosterSize/100 && p.Validate() == nil {
@@ -168,7 +168,7 @@ func TestCaptureProbability(t *testing.T) {
 		{Policy{MinEligibleCount: 340, StolenKeyBound: 18, MaxRound: 1}, 2.640829e-13}, // only a range can be captured
 		{Policy{MinEligibleCount: 340, StolenKeyBound: 17, MaxRound: 1000}, 0},
 	} {
-		if actual := test.policy.CaptureProbability(); !(math.Abs(actual-test.expected) <= 1e-5*test.expected) {
+		if actual := test.policy.ComputeCaptureProbability(); !(math.Abs(actual-test.expected) <= 1e-5*test.expected) {
 			t.Errorf("%d stolen of %d: probability is %g, expected %g",
 				test.policy.StolenKeyBound, test.policy.MinEligibleCount, actual, test.expected)
 		}
@@ -187,8 +187,8 @@ func TestDrawRolePartitionsTheOutputs(t *testing.T) {
 			counts[p.DrawRole(output)]++
 		}
 		delete(counts, Role{})
-		if p.RangeLimit() != expectedRangeCount || len(counts) != 1+expectedRangeCount {
-			t.Errorf("%d eligible: RangeLimit is %d with %d roles, expected %d", eligibleCount, p.RangeLimit(), len(counts), expectedRangeCount)
+		if p.GetRangeLimit() != expectedRangeCount || len(counts) != 1+expectedRangeCount {
+			t.Errorf("%d eligible: RangeLimit is %d with %d roles, expected %d", eligibleCount, p.GetRangeLimit(), len(counts), expectedRangeCount)
 		}
 		if count := counts[Role{Kind: RoleKeyHolder}]; count != ExpectedKeyHolderCount {
 			t.Errorf("%d eligible: %d key holders", eligibleCount, count)
@@ -204,8 +204,8 @@ func TestDrawRolePartitionsTheOutputs(t *testing.T) {
 func TestSortitionInputIsUniquePerTaskAndRound(t *testing.T) {
 	inputs := make(map[string]bool)
 	for _, p := range []Policy{{}, {Sequence: 1}, {Seed: [32]byte{1}}} {
-		inputs[string(p.SortitionInput(1))] = true
-		inputs[string(p.SortitionInput(2))] = true
+		inputs[string(p.GetSortitionInput(1))] = true
+		inputs[string(p.GetSortitionInput(2))] = true
 	}
 	if len(inputs) != 6 {
 		t.Errorf("%d distinct inputs, expected 6", len(inputs))

@@ -5,35 +5,35 @@ import (
 	"blindcohort/internal/protocol/policy/binomial"
 )
 
-// MaxCaptureProbability is the highest [Policy.CaptureProbability] of a valid policy: 2^-20.
+// MaxCaptureProbability is the highest [Policy.ComputeCaptureProbability] of a valid policy: 2^-20.
 const MaxCaptureProbability = 1.0 / (1 << 20)
 
-// CaptureProbability bounds the probability that, in any of the MaxRound draws, the stolen keys draw
+// ComputeCaptureProbability bounds the probability that, in any of the MaxRound draws, the stolen keys draw
 // enough key-holder tickets to decrypt or enough tickets of one range to attest to forged records, or that over
 // SampledKeyBound of them are sampled. It assumes that every stolen key is eligible and that the server seats every stolen ticket.
-func (p *Policy) CaptureProbability() float64 {
-	committee := binomial.AtLeast(lattice.Threshold, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedKeyHolderCount))
-	oneRange := binomial.AtLeast(AttestationQuorum, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedVerifierCount))
-	return min(1, (committee+float64(p.RangeLimit())*oneRange)*float64(p.MaxRound)+p.computeExcessProbability())
+func (p *Policy) ComputeCaptureProbability() float64 {
+	committee := binomial.ComputeUpperTail(lattice.Threshold, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedKeyHolderCount))
+	oneRange := binomial.ComputeUpperTail(AttestationQuorum, p.StolenKeyBound, p.GetSampleProbability()*p.drawProbability(ExpectedVerifierCount))
+	return min(1, (committee+float64(p.GetRangeLimit())*oneRange)*float64(p.MaxRound)+p.computeExcessProbability())
 }
 
-// TicketShortfallProbability returns the probability that a roster has too few key-holder tickets
+// ComputeTicketShortfallProbability returns the probability that a roster has too few key-holder tickets
 // for a committee, if each of its meters is eligible with probability eligibleFraction.
-func (p *Policy) TicketShortfallProbability(rosterSize int, eligibleFraction float64) float64 {
+func (p *Policy) ComputeTicketShortfallProbability(rosterSize int, eligibleFraction float64) float64 {
 	return binomial.ComputeLowerTail(lattice.CommitteeSize, rosterSize, eligibleFraction*p.drawProbability(ExpectedKeyHolderCount))
 }
 
-// AttestationShortfallProbability returns the probability that one range has fewer than
+// ComputeAttestationShortfallProbability returns the probability that one range has fewer than
 // AttestationQuorum reachable verifiers, if each is lost independently with probability dropoutFraction.
-func (p *Policy) AttestationShortfallProbability(rosterSize int, eligibleFraction, dropoutFraction float64) float64 {
+func (p *Policy) ComputeAttestationShortfallProbability(rosterSize int, eligibleFraction, dropoutFraction float64) float64 {
 	availableFraction := eligibleFraction * (1 - dropoutFraction)
 	return binomial.ComputeLowerTail(AttestationQuorum, rosterSize, availableFraction*p.drawProbability(ExpectedVerifierCount))
 }
 
-// QuorumLossProbability returns the probability that fewer than Quorum key holders remain, if each
+// ComputeQuorumLossProbability returns the probability that fewer than Quorum key holders remain, if each
 // is lost independently with probability dropoutFraction.
-func QuorumLossProbability(dropoutFraction float64) float64 {
-	return binomial.AtLeast(lattice.CommitteeSize-Quorum+1, lattice.CommitteeSize, dropoutFraction)
+func ComputeQuorumLossProbability(dropoutFraction float64) float64 {
+	return binomial.ComputeUpperTail(lattice.CommitteeSize-Quorum+1, lattice.CommitteeSize, dropoutFraction)
 }
 
 // drawProbability returns the probability that an eligible meter of the sample draws a role with the given mean

@@ -54,7 +54,7 @@ func (p *Policy) computeExcessProbability() float64 {
 	if !p.IsSampled() {
 		return 0
 	}
-	return float64(p.MaxRound) * binomial.AtLeast(p.SampledKeyBound+1, p.StolenKeyBound, p.SampleFraction)
+	return float64(p.MaxRound) * binomial.ComputeUpperTail(p.SampledKeyBound+1, p.StolenKeyBound, p.SampleFraction)
 }
 
 // setStolenKeyBound also sets the least SampledKeyBound that is exceeded with at most plannedExcessProbability.

@@ -49,12 +49,12 @@ func TestSampledCaptureProbabilityMatchesExactArithmetic(t *testing.T) {
 	for _, p := range []policy.Policy{planned, ticketsDominate} {
 		ticket := p.SampleFraction / float64(p.MinEligibleCount)
 		expected := float64(p.MaxRound) * (computeExactTail(20, p.StolenKeyBound, 140*ticket) +
-			float64(p.RangeLimit())*computeExactTail(18, p.StolenKeyBound, 64*ticket) + computeExactTail(p.SampledKeyBound+1, p.StolenKeyBound, p.SampleFraction))
-		if actual := p.CaptureProbability(); math.Abs(actual/expected-1) > 1e-6 {
+			float64(p.GetRangeLimit())*computeExactTail(18, p.StolenKeyBound, 64*ticket) + computeExactTail(p.SampledKeyBound+1, p.StolenKeyBound, p.SampleFraction))
+		if actual := p.ComputeCaptureProbability(); math.Abs(actual/expected-1) > 1e-6 {
 			t.Errorf("the capture probability of %d keys is %v, expected %v", p.StolenKeyBound, actual, expected)
 		}
 	}
-	if spec := planned.LatticeSpec(40_000); spec.StolenKeyBound != planned.SampledKeyBound || spec.DishonestUploadBound != planned.SampledKeyBound {
+	if spec := planned.GetLatticeSpec(40_000); spec.StolenKeyBound != planned.SampledKeyBound || spec.DishonestUploadBound != planned.SampledKeyBound {
 		t.Errorf("the encryption has room for %d and %d stolen keys, expected %d", spec.StolenKeyBound, spec.DishonestUploadBound, planned.SampledKeyBound)
 	}
 }

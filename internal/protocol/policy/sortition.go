@@ -45,9 +45,9 @@ type Role struct {
 	RangeIndex int // in [0, RangeLimit) for RoleVerifier, otherwise 0
 }
 
-// SortitionInput returns the VRF input of a round number. It contains nothing that a server can choose
+// GetSortitionInput returns the VRF input of a round number. It contains nothing that a server can choose
 // except the number's draw.
-func (p *Policy) SortitionInput(number uint32) []byte { return p.HashDraw(p.GetDraw(number)) }
+func (p *Policy) GetSortitionInput(number uint32) []byte { return p.HashDraw(p.GetDraw(number)) }
 
 // HashDraw returns the VRF input of a draw.
 func (p *Policy) HashDraw(draw uint32) []byte {
@@ -65,8 +65,8 @@ func (p *Policy) IsEligible(credential *identity.Credential) bool {
 	return credential.Eligible && credential.FirstSequence <= p.Sequence
 }
 
-// RangeLimit returns the number of ranges for which sortition draws verifiers.
-func (p *Policy) RangeLimit() int {
+// GetRangeLimit returns the number of ranges for which sortition draws verifiers.
+func (p *Policy) GetRangeLimit() int {
 	return min(MaxRangeCount, (p.MinEligibleCount-ExpectedKeyHolderCount)/ExpectedVerifierCount)
 }
 
@@ -80,7 +80,7 @@ func (p *Policy) DrawRole(output vrf.Output) Role {
 	if index < ExpectedKeyHolderCount {
 		return Role{Kind: RoleKeyHolder}
 	}
-	if rangeIndex := int(index-ExpectedKeyHolderCount) / ExpectedVerifierCount; rangeIndex < p.RangeLimit() {
+	if rangeIndex := int(index-ExpectedKeyHolderCount) / ExpectedVerifierCount; rangeIndex < p.GetRangeLimit() {
 		return Role{Kind: RoleVerifier, RangeIndex: rangeIndex}
 	}
 	return Role{}

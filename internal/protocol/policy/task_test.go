@@ -29,7 +29,7 @@ func TestTaskSignaturesCoverEveryByte(t *testing.T) {
 		encoded := wire.Marshal(task)
 		encoded[index] ^= 1
 		if modified := new(Task); wire.Unmarshal(encoded, modified) == nil {
-			expectError(t, modified.Verify(testAuthority.PublicKey()), "is not signed by authority")
+			expectError(t, modified.Verify(testAuthority.GetPublicKey()), "is not signed by authority")
 		}
 	}
 }
@@ -46,7 +46,7 @@ func TestVerifyRefusesSignedButInvalidTasks(t *testing.T) {
 		"meter 7 follows meter 7":       signTask(valid, 7, 7),
 		"above the limit":               signTask(valid, make([]identity.MeterID, MaxRevocationCount+1)...),
 	} {
-		expectError(t, task.Verify(testAuthority.PublicKey()), expected)
+		expectError(t, task.Verify(testAuthority.GetPublicKey()), expected)
 	}
 }
 
@@ -59,15 +59,15 @@ func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
 	if expected := append([]byte{2}, currentEncoded[1:len(currentEncoded)-44]...); !bytes.Equal(encoded, expected) {
 		t.Errorf("encoding is %x, expected %x", encoded, expected)
 	}
-	expectedSpec := current.LatticeSpec(450)
+	expectedSpec := current.GetLatticeSpec(450)
 	if !expectedSpec.IsCompact || expectedSpec.MinRosterSize != current.MinRosterSize {
 		t.Errorf("version 3 has the spec %+v, expected a compact one", expectedSpec)
 	}
-	if expectedSpec.IsCompact, expectedSpec.MinRosterSize = false, 0; released.LatticeSpec(450) != expectedSpec {
-		t.Errorf("version 2 has the spec %+v, expected %+v", released.LatticeSpec(450), expectedSpec)
+	if expectedSpec.IsCompact, expectedSpec.MinRosterSize = false, 0; released.GetLatticeSpec(450) != expectedSpec {
+		t.Errorf("version 2 has the spec %+v, expected %+v", released.GetLatticeSpec(450), expectedSpec)
 	}
 	var task Task
-	if err := cmp.Or(wire.Unmarshal(wire.Marshal(signTask(released)), &task), task.Verify(testAuthority.PublicKey())); err != nil {
+	if err := cmp.Or(wire.Unmarshal(wire.Marshal(signTask(released)), &task), task.Verify(testAuthority.GetPublicKey())); err != nil {
 		t.Fatal(err)
 	}
 	if task.Policy.ShareLifetime != 2*time.Hour || task.PilotMeters != nil {
@@ -78,13 +78,13 @@ func TestTaskOfVersion2KeepsItsEncodingAndPermitsNoRound(t *testing.T) {
 
 func TestLoadTask(t *testing.T) {
 	task, path := signTask(newPolicy(t, 450), 4, 7), filepath.Join(t.TempDir(), "task.bin")
-	_, err := LoadTask(path, testAuthority.PublicKey())
+	_, err := LoadTask(path, testAuthority.GetPublicKey())
 	expectError(t, err, "no such file")
 
 	if err := os.WriteFile(path, wire.Marshal(task), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	loaded, err := LoadTask(path, testAuthority.PublicKey())
+	loaded, err := LoadTask(path, testAuthority.GetPublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,13 +94,13 @@ func TestLoadTask(t *testing.T) {
 	if loaded.ComputeDigest() != task.ComputeDigest() || loaded.ComputeDigest() == signTask(task.Policy, 4).ComputeDigest() {
 		t.Error("Digest does not identify the policy and the revocation list")
 	}
-	_, err = LoadTask(path, identity.NewSigner([32]byte{3}).PublicKey())
+	_, err = LoadTask(path, identity.NewSigner([32]byte{3}).GetPublicKey())
 	expectError(t, err, "is not signed by authority")
 
 	if err := os.WriteFile(path, []byte(formatPolicy(t, task.Policy)), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	_, err = LoadTask(path, testAuthority.PublicKey())
+	_, err = LoadTask(path, testAuthority.GetPublicKey())
 	expectError(t, err, "is not a task file")
 }
 
@@ -115,7 +115,7 @@ func FuzzTask(f *testing.F) {
 		if !bytes.Equal(wire.Marshal(task), data) {
 			t.Errorf("encoding %x is not canonical", data)
 		}
-		if p := &task.Policy; p.Validate() == nil && !(p.ParticipationCost() <= p.ComputeBudget() && p.RangeLimit() >= 1) {
+		if p := &task.Policy; p.Validate() == nil && !(p.ComputeParticipationCost() <= p.ComputeBudget() && p.GetRangeLimit() >= 1) {
 			t.Errorf("unusable policy %+v is valid", p)
 		}
 	})

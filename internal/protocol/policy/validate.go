@@ -87,7 +87,7 @@ func (p *Policy) checkStolenKeyBound() error {
 			"min_roster_size %d upload: lower it to %d, or raise either of them",
 			p.StolenKeyBound, p.MinUploadFraction, p.MinRosterSize, p.findStolenKeyBound(p.StolenKeyBound))
 	}
-	if probability := p.CaptureProbability(); probability > MaxCaptureProbability {
+	if probability := p.ComputeCaptureProbability(); probability > MaxCaptureProbability {
 		return fmt.Errorf("stolen_key_bound %d captures a committee or a range within max_round %d with probability %.2g, "+
 			"above the limit %.2g: lower it to %d, lower max_round, or raise min_eligible_count %d with a larger "+
 			"minimum roster or more eligible meters", p.StolenKeyBound, p.MaxRound, probability, MaxCaptureProbability,
@@ -105,14 +105,14 @@ func (p *Policy) findStolenKeyBound(limit int) int {
 	candidate := *p
 	return sort.Search(limit, func(bound int) bool {
 		candidate.setStolenKeyBound(bound + 1)
-		return !candidate.hasHonestContributors() || candidate.CaptureProbability() > MaxCaptureProbability
+		return !candidate.hasHonestContributors() || candidate.ComputeCaptureProbability() > MaxCaptureProbability
 	})
 }
 
 // checkRangeSize keeps a verifier's download within MaxRangeSize. The range count is a multiple of the
 // shard count, and so may be little more than half of the limit; the rest is slack for uneven hashing.
 func (p *Policy) checkRangeSize() error {
-	if limit := p.RangeLimit() * MaxRangeSize * 2 / 5; p.MaxRosterSize > limit {
+	if limit := p.GetRangeLimit() * MaxRangeSize * 2 / 5; p.MaxRosterSize > limit {
 		return fmt.Errorf("max_roster_size is %d, but min_eligible_count %d draws verifiers for at most %d meters: "+
 			"lower the first or raise the second", p.MaxRosterSize, p.MinEligibleCount, limit)
 	}

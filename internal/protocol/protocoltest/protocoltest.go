@@ -24,7 +24,7 @@ var planPolicy = sync.OnceValue(func() policy.Policy {
 		MaxRosterSize:     2 * RosterSize,
 		EligibleFraction:  1,
 		Recipe:            training,
-		ReceiptKey:        identity.NewSigner([32]byte{1}).PublicKey(),
+		ReceiptKey:        identity.NewSigner([32]byte{1}).GetPublicKey(),
 		Sequence:          1,
 		MaxParticipations: 8,
 		Seed:              [32]byte{1},

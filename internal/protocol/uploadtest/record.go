@@ -19,7 +19,7 @@ func NewRecord(round *protocol.Round, key *protocol.RoundKey, meterID identity.M
 	parameters, countContext := requireValue(round.DeriveParameters(key.Certificate.RosterSize)), requireValue(round.NewCountContext(key))
 	record := protocol.Record{MeterID: meterID, HeaderHash: parameters.HashHeaders(ciphertext), CiphertextHash: sha256.Sum256(ciphertext)}
 	encrypted := requireValue(prover.New(countContext.Statement).Encrypt(countContext.HashContext(meterID), noisedCounts, record.CiphertextHash))
-	record.Counts = slices.Concat(parameters.Counts(ciphertext), encrypted)
+	record.Counts = slices.Concat(parameters.GetCounts(ciphertext), encrypted)
 	record.Signature = signer.Sign(round.HashRecord(round.HashCertificate(&key.Certificate), &record))
 	return record
 }

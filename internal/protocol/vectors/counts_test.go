@@ -42,7 +42,7 @@ func generateCounts(t *testing.T) object {
 			t.Error("a count above max is accepted")
 		}
 		cases = append(cases, object{
-			"parameters": object{"slot_count": spec.SlotCount, "clip_norm": p.ClipNorm(), "noise_sigma": p.NoiseSigma()},
+			"parameters": object{"slot_count": spec.SlotCount, "clip_norm": p.GetClipNorm(), "noise_sigma": p.GetNoiseSigma()},
 			"count_key":  countKey, "count_context": context, "noised_counts": noisedCounts, "seed": seed,
 			"radix": layout.Radix, "min": layout.Min, "max": layout.Max, "weights": layout.DigitWeights, "statement": layout.Digest,
 			"encrypted_counts": encrypted,

@@ -28,15 +28,15 @@ func (f *fixture) newEncryption(t *testing.T) *encryption {
 	e := &encryption{
 		slot: 1, u: mapValues(ternary, func(value uint64) int32 { return int32(value) - 1 }),
 		e0: drawGaussian(3.2, headerDegree), e1: drawGaussian(3.2, headerDegree),
-		noisedCounts: drawGaussian(p.NoiseSigma(), p.Spec().SlotCount), commonKey: drawGaussian(4.6, p.GetBodyScheme().GetCommonKeyLength()),
+		noisedCounts: drawGaussian(p.GetNoiseSigma(), p.GetSpec().SlotCount), commonKey: drawGaussian(4.6, p.GetBodyScheme().GetCommonKeyLength()),
 	}
-	trained := learner.Update{Values: drawFloats("update", p.Spec().Dimension, 1.0/1024)}
-	e.values, e.weight = update.Quantize(trained, f.round.Task.Policy.Recipe, f.bundle.Step, p.ClipNorm(), p.CoordinateBound())
-	for range p.Spec().SlotCount {
+	trained := learner.Update{Values: drawFloats("update", p.GetSpec().Dimension, 1.0/1024)}
+	e.values, e.weight = update.Quantize(trained, f.round.Task.Policy.Recipe, f.bundle.Step, p.GetClipNorm(), p.GetCoordinateBound())
+	for range p.GetSpec().SlotCount {
 		e.keys = append(e.keys, drawGaussian(4.6, p.GetBodyScheme().GetSlotKeyLength()))
-		e.noisedValues = append(e.noisedValues, drawGaussian(p.NoiseSigma(), p.Spec().Dimension))
+		e.noisedValues = append(e.noisedValues, drawGaussian(p.GetNoiseSigma(), p.GetSpec().Dimension))
 	}
-	e.noisedCounts[e.slot] += int32(e.weight * p.ClipNorm())
+	e.noisedCounts[e.slot] += int32(e.weight * p.GetClipNorm())
 	for index, value := range e.values {
 		e.noisedValues[e.slot][index] += value
 	}
@@ -50,7 +50,7 @@ func (f *fixture) checkDecryption(t *testing.T) {
 	p, e := f.parameters, f.encryption
 	sum := p.NewSum()
 	requireNoError(t, sum.Add(e.ciphertext))
-	totals := f.committee.DecryptSlots(t, sum, slices.Repeat([]bool{true}, p.Spec().SlotCount))
+	totals := f.committee.DecryptSlots(t, sum, slices.Repeat([]bool{true}, p.GetSpec().SlotCount))
 	if !slices.EqualFunc(totals, e.roundedValues, slices.Equal) {
 		t.Error("the reference ciphertext does not decrypt to its rounded values")
 	}
@@ -60,8 +60,8 @@ func (f *fixture) checkDecryption(t *testing.T) {
 
 	// The gate discloses only the count of a slot that passes, so a second ciphertext carries the
 	// counts of the rest of the roster.
-	counts := make([]int32, p.Spec().SlotCount)
-	counts[e.slot] = int32((rosterSize - 1) * p.ClipNorm())
+	counts := make([]int32, p.GetSpec().SlotCount)
+	counts[e.slot] = int32((rosterSize - 1) * p.GetClipNorm())
 	filler := &encryption{u: e.u, e0: e.e0, e1: e.e1, commonKey: e.commonKey, keys: e.keys, noisedValues: e.noisedValues, noisedCounts: counts}
 	newReference(p).encrypt(filler, f.committee.EncodedPublicKey)
 	requireNoError(t, sum.Add(filler.ciphertext))
@@ -76,7 +76,7 @@ func (f *fixture) generateEncryption(t *testing.T) object {
 	f.checkDecryption(t)
 	p, e := f.parameters, f.encryption
 	canariesOffset := 1 + p.GetHeaderScheme().C1Format.GetSize()
-	countsEnd := canariesOffset + p.GetHeaderScheme().CanaryFormat.GetSize() + p.CountsSize()
+	countsEnd := canariesOffset + p.GetHeaderScheme().CanaryFormat.GetSize() + p.GetCountsSize()
 	largeCanary := bytes.Clone(e.ciphertext)
 	copy(largeCanary[canariesOffset:], bytes.Repeat([]byte{0xff}, 8))
 	var malformed []object
@@ -92,7 +92,7 @@ func (f *fixture) generateEncryption(t *testing.T) object {
 		malformed = append(malformed, declareInvalid(t, c.name, p.CheckCiphertext(c.ciphertext), c.cause, object{"edit": describeEdit(e.ciphertext, c.ciphertext)}))
 	}
 	return object{
-		"spec": p.Spec(), "parameters": describeParameters(p), "public_key": f.committee.EncodedPublicKey,
+		"spec": p.GetSpec(), "parameters": describeParameters(p), "public_key": f.committee.EncodedPublicKey,
 		"contribution": object{"slot": e.slot, "weight": e.weight, "values": e.values},
 		"inputs": object{
 			"u": e.u, "e0": e.e0, "e1": e.e1, "common_key": e.commonKey, "keys": e.keys, "noised_values": e.noisedValues, "noised_counts": e.noisedCounts,
@@ -110,13 +110,13 @@ func (f *fixture) generateEncryption(t *testing.T) object {
 func describeParameters(p *lattice.Parameters) object {
 	header := p.GetHeaderScheme()
 	return object{
-		"min_contributor_count": p.MinContributorCount(), "coordinate_bound": p.CoordinateBound(), "clip_norm": p.ClipNorm(),
-		"noise_sigma": p.NoiseSigma(), "value_sigma": p.GetValueSigma(), "body_bits": p.GetBodyScheme().ModulusBits, "dropped_bits": p.GetBodyScheme().DroppedBits,
+		"min_contributor_count": p.GetMinContributorCount(), "coordinate_bound": p.GetCoordinateBound(), "clip_norm": p.GetClipNorm(),
+		"noise_sigma": p.GetNoiseSigma(), "value_sigma": p.GetValueSigma(), "body_bits": p.GetBodyScheme().ModulusBits, "dropped_bits": p.GetBodyScheme().DroppedBits,
 		"common_length": header.GetCommonLength(), "extra_bits": header.ExtraDroppedBits, "coarse_scale": header.CoarseScale,
 		"lane_count": header.LaneCount, "lane_radix": int(header.LaneRadix), "slot_length": header.GetSlotLength(), "header_sigma": header.NoiseSigma,
 		"modulus_bits": header.ModulusBits, "c0_bits": header.C0Bits, "message_scale": header.MessageScale,
 		"p0": header.Primes[0], "p1": header.Primes[1],
-		"public_key_size": p.PublicKeySize(), "counts_size": p.CountsSize(), "ciphertext_size": p.CiphertextSize(),
+		"public_key_size": p.GetPublicKeySize(), "counts_size": p.GetCountsSize(), "ciphertext_size": p.GetCiphertextSize(),
 	}
 }
 
@@ -151,7 +151,7 @@ func (f *fixture) generateParameters(t *testing.T) object {
 		{"too many slots", 17, 4100, 1000, 1000, 1000, 0, 15.7, 0.7, "SlotCount"},
 	} {
 		spec := lattice.Spec{
-			Seed: f.parameters.Spec().Seed, SlotCount: c.slotCount, Dimension: c.dimension, RosterSize: c.rosterSize, MaxRosterSize: c.maxRosterSize,
+			Seed: f.parameters.GetSpec().Seed, SlotCount: c.slotCount, Dimension: c.dimension, RosterSize: c.rosterSize, MaxRosterSize: c.maxRosterSize,
 			StolenKeyBound: c.stolenKeyBound, NoiseMultiplier: c.noiseMultiplier, MinUploadFraction: c.minUploadFraction,
 			DishonestUploadBound: c.stolenKeyBound, DishonestDealBound: lattice.Threshold - 1, IsCompact: true, MinRosterSize: c.minRosterSize,
 		}
@@ -198,9 +198,9 @@ func (f *fixture) generatePrimitives(t *testing.T) object {
 	return object{
 		"packing": packings, "generators": generators, "header_hashes": hashes,
 		"polynomials": object{
-			"seed": r.Spec().Seed, "p0": primes[0], "p1": primes[1], "body_bits": r.bodyBits, "dimension": r.Spec().Dimension,
+			"seed": r.GetSpec().Seed, "p0": primes[0], "p1": primes[1], "body_bits": r.bodyBits, "dimension": r.GetSpec().Dimension,
 			"a_mod_p0": summarizeVector(r.a[0]), "a_mod_p1": summarizeVector(r.a[1]),
-			"slot_count": r.Spec().SlotCount, "common_length": r.GetHeaderScheme().GetCommonLength(),
+			"slot_count": r.GetSpec().SlotCount, "common_length": r.GetHeaderScheme().GetCommonLength(),
 			"a_j": mapValues(slices.Concat(r.bodyPolynomials...), summarizeVector),
 		},
 	}

@@ -89,7 +89,7 @@ func newFixture(t *testing.T) *fixture {
 			Epsilon: 4, Delta: 1e-7, NoiseMultiplier: privacy.ComputeNoiseMultiplier(4, 1e-7, 32), MinUploadFraction: 0.7, MaxParticipations: 32,
 			MinRosterSize: 300, MaxRosterSize: 1500, MinEligibleCount: 300, StolenKeyBound: 3, MaxRound: 80, DrawInterval: 45 * time.Minute,
 			ShareLifetime: policy.DefaultShareLifetime, SigningUnixNano: 1_800_000_000_000_000_000,
-			ReceiptKey: f.receiptSigner.PublicKey(),
+			ReceiptKey: f.receiptSigner.GetPublicKey(),
 		},
 		Revocations: policy.Revocations{Sequence: 2},
 		Lease:       policy.Lease{ExpiryUnix: 4_000_000_000, Addresses: []string{"192.0.2.1:7400", "[2001:db8::1]:7400", "a.example:7400", "c.example:7400"}},
@@ -105,7 +105,7 @@ func newFixture(t *testing.T) *fixture {
 	task.Sign(f.authority)
 	const roundNumber = policy.DrawIndexCount*8105 + 4 // draw 7, in the fourth interval
 	var err error
-	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, roundNumber), task, f.authority.PublicKey())
+	f.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, roundNumber), task, f.authority.GetPublicKey())
 	requireNoError(t, err)
 	f.parameters, err = f.round.DeriveParameters(rosterSize)
 	requireNoError(t, err)
@@ -122,7 +122,7 @@ func (f *fixture) enrollMeter(meterID identity.MeterID, isEligible bool, firstSe
 	m := meter{seed: deriveSeed("meter", int(meterID))}
 	m.keys = identity.NewMeterKeys(m.seed)
 	m.credential = identity.Credential{
-		MeterID: meterID, SigningKey: m.keys.Signer.PublicKey(), VRFKey: m.keys.VRF.GetPublicKey(),
+		MeterID: meterID, SigningKey: m.keys.Signer.GetPublicKey(), VRFKey: m.keys.VRF.GetPublicKey(),
 		Eligible: isEligible, FirstSequence: firstSequence,
 	}
 	m.credential.Signature = f.authority.Sign(m.credential.ComputeDigest())
@@ -134,7 +134,7 @@ func (f *fixture) findMeter(firstID identity.MeterID, role policy.Role) meter {
 	taskPolicy := &f.round.Task.Policy
 	for meterID := firstID; ; meterID++ {
 		m := f.enrollMeter(meterID, true, 1)
-		if taskPolicy.DrawRole(m.keys.VRF.Evaluate(taskPolicy.SortitionInput(f.round.ID.Number()))) == role {
+		if taskPolicy.DrawRole(m.keys.VRF.Evaluate(taskPolicy.GetSortitionInput(f.round.ID.GetNumber()))) == role {
 			return m
 		}
 	}
@@ -152,7 +152,7 @@ func newBundle(round *protocol.Round) *protocol.Bundle {
 	for slot := range r.SlotCount {
 		set.Models = append(set.Models, drawFloats(fmt.Sprint("weights ", slot), r.WeightCount, 1.0/256))
 	}
-	series := weather.FromHourly(time.Date(2026, time.January, 31, 0, 0, 0, 0, time.UTC), drawFloats("temperature", 3*24, 0.25), nil)
+	series := weather.NewSeriesFromHourly(time.Date(2026, time.January, 31, 0, 0, 0, 0, time.UTC), drawFloats("temperature", 3*24, 0.25), nil)
 	return &protocol.Bundle{Version: round.ID, Step: 6, Models: set.Encode(), PublicData: series.Encode()}
 }
 

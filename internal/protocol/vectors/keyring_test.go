@@ -13,7 +13,7 @@ func (f *fixture) newTaskWithKeyring(signer *identity.Signer, receiptKey identit
 	task := *f.round.Task
 	task.Keyring = identity.Keyring{
 		Sequence:     4,
-		RevokedKeys:  []identity.PublicKey{identity.NewSigner(deriveSeed("server", 0)).PublicKey()},
+		RevokedKeys:  []identity.PublicKey{identity.NewSigner(deriveSeed("server", 0)).GetPublicKey()},
 		RevokedNames: []identity.RevokedName{{Name: "shard-0.2", Sequence: 4, Nonce: deriveSeed("revocation", 0)}},
 		ReceiptKeys:  []identity.RetiredReceiptKey{{Key: receiptKey, LastTaskSequence: 2}},
 	}
@@ -23,7 +23,7 @@ func (f *fixture) newTaskWithKeyring(signer *identity.Signer, receiptKey identit
 }
 
 func newRetiredReceiptKey() identity.PublicKey {
-	return identity.NewSigner(deriveSeed("receipt", 1)).PublicKey()
+	return identity.NewSigner(deriveSeed("receipt", 1)).GetPublicKey()
 }
 
 func (f *fixture) listInvalidKeyrings(t *testing.T) (cases []object) {
@@ -35,10 +35,10 @@ func (f *fixture) listInvalidKeyrings(t *testing.T) (cases []object) {
 		task        *policy.Task
 	}{
 		{"keyring is not signed", "not signed", f.newTaskWithKeyring(f.receiptSigner, newRetiredReceiptKey())},
-		{"receipt_key is retired", "retires", f.newTaskWithKeyring(f.authority, f.receiptSigner.PublicKey())},
+		{"receipt_key is retired", "retires", f.newTaskWithKeyring(f.authority, f.receiptSigner.GetPublicKey())},
 		{"a retired receipt key covers the task", "which includes task", covered},
 	} {
-		cases = append(cases, declareInvalid(t, c.name, c.task.Verify(f.authority.PublicKey()), c.cause, object{"task": wire.Marshal(c.task)}))
+		cases = append(cases, declareInvalid(t, c.name, c.task.Verify(f.authority.GetPublicKey()), c.cause, object{"task": wire.Marshal(c.task)}))
 	}
 	return cases
 }

@@ -32,10 +32,10 @@ func (f *fixture) generateLearning(t *testing.T) object {
 		values                    []float32
 		clipNorm, coordinateBound int
 	}{
-		{"norm below 1", drawFloats("update", schedule.Dimension(), 1.0/4096), p.ClipNorm(), p.CoordinateBound()},
-		{"norm above 1", drawFloats("update", schedule.Dimension(), 1), p.ClipNorm(), p.CoordinateBound()},
-		{"clamped values", drawFloats("update", schedule.Dimension(), 1), p.ClipNorm(), 3},
-		{"rounding exceeds clip_norm", f.newRoundingUpdate(), p.ClipNorm(), p.CoordinateBound()},
+		{"norm below 1", drawFloats("update", schedule.GetDimension(), 1.0/4096), p.GetClipNorm(), p.GetCoordinateBound()},
+		{"norm above 1", drawFloats("update", schedule.GetDimension(), 1), p.GetClipNorm(), p.GetCoordinateBound()},
+		{"clamped values", drawFloats("update", schedule.GetDimension(), 1), p.GetClipNorm(), 3},
+		{"rounding exceeds clip_norm", f.newRoundingUpdate(), p.GetClipNorm(), p.GetCoordinateBound()},
 	} {
 		values, weight := update.Quantize(learner.Update{Values: c.values}, schedule, f.bundle.Step, c.clipNorm, c.coordinateBound)
 		quantizations = append(quantizations, object{
@@ -53,7 +53,7 @@ func describeModels(t *testing.T, name string, r recipe.Recipe, encoding []byte)
 	set, err := weights.Decode(r, encoding)
 	requireNoError(t, err)
 	return object{
-		"name": name, "recipe": r, "dimension": r.Dimension(), "encoding": encoding,
+		"name": name, "recipe": r, "dimension": r.GetDimension(), "encoding": encoding,
 		"is_shared": set.IsShared, "weights": set.Models, "centroids": append([]centroids.Centroid{}, set.Centroids...),
 	}
 }
@@ -81,8 +81,8 @@ func generateDifferences(t *testing.T, r recipe.Recipe) object {
 // Rounding raises its norm by a quarter, to more than the clip norm.
 func (f *fixture) newRoundingUpdate() []float32 {
 	const rotatedValue = 1.6
-	values := make([]float32, f.parameters.Spec().Dimension)
-	scale := rotation.Scale(len(values), f.parameters.ClipNorm())
+	values := make([]float32, f.parameters.GetSpec().Dimension)
+	scale := rotation.Scale(len(values), f.parameters.GetClipNorm())
 	for index := range min(len(values), int(0.9*scale*scale/(rotatedValue*rotatedValue))) {
 		values[index] = float32(rotatedValue / scale)
 	}

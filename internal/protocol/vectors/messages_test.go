@@ -96,7 +96,7 @@ func (f *fixture) generateMessages(t *testing.T) object {
 
 func (f *fixture) generateIdentity(t *testing.T) object {
 	taskPolicy := &f.round.Task.Policy
-	input := taskPolicy.SortitionInput(f.round.ID.Number())
+	input := taskPolicy.GetSortitionInput(f.round.ID.GetNumber())
 	var meters, partitions, invalidProofs []object
 	for _, c := range []struct {
 		roleName string
@@ -124,7 +124,7 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 		proof       vrf.Proof
 	}{
 		{"proof of another key", "challenge mismatch", vote.Credential.VRFKey, otherVote.Proof},
-		{"proof for another round", "challenge mismatch", vote.Credential.VRFKey, f.keyHolders[0].keys.VRF.Prove(taskPolicy.SortitionInput(1))},
+		{"proof for another round", "challenge mismatch", vote.Credential.VRFKey, f.keyHolders[0].keys.VRF.Prove(taskPolicy.GetSortitionInput(1))},
 		{"s is not below the group order", "group order", vote.Credential.VRFKey, vrf.Proof(replaceByte(vote.Proof[:], 79, 0xff))},
 		{"key of small order", "small order", vrf.PublicKey{1}, vote.Proof},
 	} {
@@ -144,17 +144,17 @@ func (f *fixture) generateIdentity(t *testing.T) object {
 		})
 	}
 	return object{
-		"round_numbers": numbers, "authority_key": f.authority.PublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
+		"round_numbers": numbers, "authority_key": f.authority.GetPublicKey(), "meters": meters, "invalid_proofs": invalidProofs, "partitions": partitions,
 		"sortition": object{
-			"seed": taskPolicy.Seed, "sequence": taskPolicy.Sequence, "round_number": f.round.ID.Number(),
+			"seed": taskPolicy.Seed, "sequence": taskPolicy.Sequence, "round_number": f.round.ID.GetNumber(),
 			"signing_unix_nano": taskPolicy.SigningUnixNano, "draw_interval": taskPolicy.DrawInterval, "max_round": taskPolicy.MaxRound,
-			"min_eligible_count": taskPolicy.MinEligibleCount, "range_limit": taskPolicy.RangeLimit(), "sortition_input": input,
+			"min_eligible_count": taskPolicy.MinEligibleCount, "range_limit": taskPolicy.GetRangeLimit(), "sortition_input": input,
 		},
 	}
 }
 
 func (f *fixture) generateTasks(t *testing.T) object {
-	task, authority := f.round.Task, f.authority.PublicKey()
+	task, authority := f.round.Task, f.authority.GetPublicKey()
 	// The last digits depend on the platform's logarithm.
 	roundValue := func(value float64) float64 { return math.Round(value*1e11) / 1e11 }
 	declareValidTask := func(name string, task *policy.Task) object {
@@ -162,7 +162,7 @@ func (f *fixture) generateTasks(t *testing.T) object {
 		requireNoError(t, err)
 		return declareValid(t, name, task.Verify(authority), object{
 			"task": wire.Marshal(task), "policy_digest": task.Policy.ComputeDigest(), "task_digest": task.ComputeDigest(),
-			"cost": roundValue(task.Policy.ParticipationCost()), "budget": roundValue(task.Policy.ComputeBudget()),
+			"cost": roundValue(task.Policy.ComputeParticipationCost()), "budget": roundValue(task.Policy.ComputeBudget()),
 			"failure_cost": roundValue(1e6*failureCost) / 1e6,
 		})
 	}

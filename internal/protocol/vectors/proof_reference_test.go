@@ -148,13 +148,13 @@ func (r *referenceProof) getC1Variance() float64 {
 }
 
 func (r *referenceProof) deriveMaskParameters() {
-	header, slotCount, sigma, clipNorm := r.GetHeaderScheme(), float64(r.Spec().SlotCount), r.GetValueSigma(), float64(r.ClipNorm())
+	header, slotCount, sigma, clipNorm := r.GetHeaderScheme(), float64(r.GetSpec().SlotCount), r.GetValueSigma(), float64(r.GetClipNorm())
 	lq, lc := float64(countLevels(header.ModulusBits)), float64(countLevels(header.C0Bits+8))
 	keyTerm, keyCount := 1791.5466666666666, slotCount*1016
 	if r.hasCommonKey {
 		keyTerm, keyCount = 2242.96, 1016+slotCount*256
 	}
-	values := float64(slotCount * float64(r.Spec().Dimension) * (float64(1.25*(sigma*sigma)) + keyTerm))
+	values := float64(slotCount * float64(r.GetSpec().Dimension) * (float64(1.25*(sigma*sigma)) + keyTerm))
 	update := float64(clipNorm * clipNorm * (1.25 + lc/4))
 	keys := float64(keyCount * 21.16 * (1 + lc/4))
 	first := 4096 * (1 + r.getC1Variance() + float64(lq*(227.55555555555554+r.getC1Variance()/4)))
@@ -229,7 +229,7 @@ func (r *referenceProof) appendBits(value, maximum int) linearTerm {
 }
 
 func (r *referenceProof) buildWitness() {
-	sigma, clipNorm, whole := r.GetValueSigma(), float64(r.ClipNorm()), r.Spec().Dimension/rowLength*rowLength
+	sigma, clipNorm, whole := r.GetValueSigma(), float64(r.GetClipNorm()), r.GetSpec().Dimension/rowLength*rowLength
 	boundNorm := func(n int, variance float64) int {
 		return int(math.Ceil(variance * (float64(n) + float64(8.5*math.Sqrt(2*float64(n))) + 72.25)))
 	}
@@ -270,9 +270,9 @@ func (r *referenceProof) buildWitness() {
 		values := r.entries[b.start:b.end]
 		r.blocks[index].slackBits = r.appendBits(b.bound-int(sumProducts(values, values)), b.bound)
 	}
-	margin := int(math.Ceil(8.5 * r.NoiseSigma()))
+	margin := int(math.Ceil(8.5 * r.GetNoiseSigma()))
 	for _, count := range r.noisedCounts {
-		r.countBits = append(r.countBits, r.appendBits(int(count)+margin, r.ClipNorm()+2*margin))
+		r.countBits = append(r.countBits, r.appendBits(int(count)+margin, r.GetClipNorm()+2*margin))
 	}
 	r.padRow()
 	r.countStart, r.entries = len(r.entries), append(r.entries, mapValues(r.noisedCounts, toElement)...)
@@ -371,7 +371,7 @@ func (r *referenceProof) buildResiduals() {
 }
 
 func (r *referenceProof) buildBodyResiduals() {
-	l, whole := lifter{getPowerOfTwo(r.bodyBits), 0}, r.Spec().Dimension/rowLength*rowLength
+	l, whole := lifter{getPowerOfTwo(r.bodyBits), 0}, r.GetSpec().Dimension/rowLength*rowLength
 	for slot, body := range r.body {
 		var getProduct func(int) linearTerm
 		for i, value := range body {

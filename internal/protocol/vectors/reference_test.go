@@ -142,18 +142,18 @@ func newReference(p *lattice.Parameters) *reference {
 		Parameters: p, bodyBits: p.GetBodyScheme().ModulusBits, droppedBits: p.GetBodyScheme().DroppedBits,
 		extraBits: p.GetHeaderScheme().ExtraDroppedBits, hasCommonKey: p.GetHeaderScheme().GetCommonLength() > 0,
 	}
-	drawUniform := newUniformSampler("lattice header polynomial", p.Spec().Seed)
+	drawUniform := newUniformSampler("lattice header polynomial", p.GetSpec().Seed)
 	for index, prime := range p.GetHeaderScheme().Primes {
 		r.primes[index], r.a[index] = big.NewInt(int64(prime)), drawUniform(headerDegree, int64(prime))
 	}
 	r.q = new(big.Int).Mul(r.primes[0], r.primes[1])
-	drawUniform = newUniformSampler("lattice body polynomials", p.Spec().Seed)
+	drawUniform = newUniformSampler("lattice body polynomials", p.GetSpec().Seed)
 	var polynomials [][]int64
-	for range p.Spec().SlotCount {
+	for range p.GetSpec().SlotCount {
 		if r.hasCommonKey {
 			polynomials = nil
 		}
-		for len(polynomials)*bodyDegree < p.Spec().Dimension {
+		for len(polynomials)*bodyDegree < p.GetSpec().Dimension {
 			center := func(value int64) int64 { return value - 1<<(r.bodyBits-1) }
 			polynomials = append(polynomials, mapValues(drawUniform(bodyDegree, 1<<r.bodyBits), center))
 		}

@@ -20,7 +20,7 @@ func (f *fixture) generateRound(t *testing.T) object {
 	requireNoError(t, countContext.VerifyProofs(f.record))
 	_, encryptedCounts := countContext.SplitCounts(f.record)
 	return object{
-		"authority_key": f.authority.PublicKey(), "round": f.round.ID,
+		"authority_key": f.authority.GetPublicKey(), "round": f.round.ID,
 		"task": wire.Marshal(f.round.Task), "task_digest": f.round.Task.ComputeDigest(),
 		"bundle": wire.Marshal(f.bundle), "bundle_digest": f.bundle.ComputeDigest(),
 		"meter_seed": f.contributor.seed, "credential": wire.Marshal(&f.contributor.credential), "header_hash": f.record.HeaderHash,
@@ -136,7 +136,7 @@ func (f *fixture) newEvidence() (*protocol.Evidence, *merkle.Proof) {
 	for rangeIndex, digests := range leaves {
 		manifest.Summaries = append(manifest.Summaries, protocol.RangeSummary{
 			CertificateDigest: manifest.CertificateDigest, RangeIndex: rangeIndex, RangeCount: rangeCount, RosterDigest: deriveSeed("roster", rangeIndex),
-			ContributorCount: len(digests), HeaderHashSum: f.record.HeaderHash, CountSum: f.record.Counts[:f.parameters.CountsSize()+counts.GetSumSize(f.round.GetSlotCount())],
+			ContributorCount: len(digests), HeaderHashSum: f.record.HeaderHash, CountSum: f.record.Counts[:f.parameters.GetCountsSize()+counts.GetSumSize(f.round.GetSlotCount())],
 			ReceiptRoot: merkle.ComputeRoot(digests),
 		})
 	}
@@ -171,7 +171,7 @@ func (f *fixture) generateInclusion(t *testing.T) object {
 		return declareInvalid(t, name, f.round.VerifyInclusion(f.receipt, modified, proof), cause, object{"edit": edit})
 	}
 	return object{
-		"authority_key": f.authority.PublicKey(), "receipt": wire.Marshal(f.receipt),
+		"authority_key": f.authority.GetPublicKey(), "receipt": wire.Marshal(f.receipt),
 		"evidence": wire.Marshal(evidence), "manifest_digest": f.round.HashManifest(&evidence.Manifest), "proofs": proofs,
 		"invalid_evidence": []object{
 			describeEvidence("59 endorsements", "vote count", &withoutQuorum),

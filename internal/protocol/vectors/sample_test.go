@@ -24,7 +24,7 @@ func (f *fixture) newSampledTask() *policy.Task {
 
 func (f *fixture) generateSample(t *testing.T) object {
 	task := f.newSampledTask()
-	round, err := protocol.NewRound(f.round.ID, task, f.authority.PublicKey())
+	round, err := protocol.NewRound(f.round.ID, task, f.authority.GetPublicKey())
 	requireNoError(t, err)
 	var meters []object
 	headerHash, sampledID := f.record.HeaderHash, identity.MeterID(0)
@@ -47,7 +47,7 @@ func (f *fixture) generateSample(t *testing.T) object {
 		t.Errorf("expected meter %d to be sampled only if it was enrolled before the task", sampledID)
 	}
 	return object{
-		"task": wire.Marshal(task), "round_number": round.ID.Number(), "draw": task.Policy.GetDraw(round.ID.Number()),
+		"task": wire.Marshal(task), "round_number": round.ID.GetNumber(), "draw": task.Policy.GetDraw(round.ID.GetNumber()),
 		"header_hash": headerHash, "meters": meters,
 	}
 }

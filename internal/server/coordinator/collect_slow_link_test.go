@@ -51,10 +51,10 @@ func runSumFixture(t *testing.T, replicas []sumReplica, run func(*testing.T, *su
 		requireNoError(err)
 		certificate, err := issuer.IssueServer("test")
 		requireNoError(err)
-		node, err := identity.ParseNode(certificate, issuer.Trust())
+		node, err := identity.ParseNode(certificate, issuer.GetTrust())
 		requireNoError(err)
 		links := map[string]*nettest.SlowLink{}
-		peers := control.NewClient(issuer.Trust().ClientTLS(), func(ctx context.Context, address string) (net.Conn, error) {
+		peers := control.NewClient(issuer.GetTrust().NewClientTLS(), func(ctx context.Context, address string) (net.Conn, error) {
 			if links[address].BytesPerSecond == 0 {
 				return nil, ctxtime.Sleep(ctx, time.Hour)
 			}
@@ -68,7 +68,7 @@ func runSumFixture(t *testing.T, replicas []sumReplica, run func(*testing.T, *su
 			f.members, f.networks = append(f.members, member), append(f.networks, network)
 			links[member.PeerAddress] = &nettest.SlowLink{Network: network, BytesPerSecond: model.bytesPerSecond}
 			server := &http.Server{Handler: f.newHandler(model), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo)}
-			go func() { _ = server.Serve(tls.NewListener(network, node.PublicTLS())) }()
+			go func() { _ = server.Serve(tls.NewListener(network, node.NewPublicTLS())) }()
 			defer func() { _ = server.Close() }()
 		}
 		state := newOpenState()

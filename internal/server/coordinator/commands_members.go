@@ -34,8 +34,8 @@ func (m *setMembers) Apply(s *State, _ []byte) error {
 		s.shards[index] = m.Members
 	case index > len(s.shards):
 		return protocol.Errorf(protocol.Conflict, "add %s before %s", control.FormatShardGroup(len(s.shards)), m.Group)
-	case s.task != nil && index >= s.task.Policy.RangeLimit():
-		return protocol.Errorf(protocol.Conflict, "the task draws verifiers for at most %d shards", s.task.Policy.RangeLimit())
+	case s.task != nil && index >= s.task.Policy.GetRangeLimit():
+		return protocol.Errorf(protocol.Conflict, "the task draws verifiers for at most %d shards", s.task.Policy.GetRangeLimit())
 	default:
 		s.shards = append(s.shards, m.Members)
 	}

@@ -107,8 +107,8 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 		}
 	}
 	if backup := change.Backup; backup != nil {
-		if next.Sequence <= backup.Version.Sequence() {
-			return nil, fmt.Errorf("the backup is of task %d; restoring it needs a later task than that, so that bundle versions keep rising", backup.Version.Sequence())
+		if next.Sequence <= backup.Version.GetSequence() {
+			return nil, fmt.Errorf("the backup is of task %d; restoring it needs a later task than that, so that bundle versions keep rising", backup.Version.GetSequence())
 		}
 		source = &backup.Optimizer
 	}

@@ -53,7 +53,7 @@ func (latticeCrypto) buildTally(r *roundState) (*protocol.Tally, error) {
 
 func (latticeCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, shares map[int][]byte) (control.Totals, error) {
 	parameters := r.deriveParameters()
-	totals := make(control.Totals, parameters.Spec().SlotCount)
+	totals := make(control.Totals, parameters.GetSpec().SlotCount)
 	if len(verdict.Passed) != len(totals) || len(verdict.Counts) != len(totals) {
 		return nil, fmt.Errorf("the verdict has %d slots and %d counts, expected %d", len(verdict.Passed), len(verdict.Counts), len(totals))
 	}

@@ -95,8 +95,8 @@ func (s *State) requireIntact() { s.digest.requireMatch(s.getGuardedValues()) }
 // deriveParameters returns new parameters for the round's totals. Those of the committee context, with their tables, may have been in
 // memory for weeks. It panics if their clip norm, which scales the models' step, differs.
 func (r *roundState) deriveParameters() *lattice.Parameters {
-	parameters, err := lattice.Derive(r.context.Task.Policy.LatticeSpec(r.committee.RosterSize))
-	if err != nil || parameters.ClipNorm() != r.committeeContext.Parameters.ClipNorm() {
+	parameters, err := lattice.Derive(r.context.Task.Policy.GetLatticeSpec(r.committee.RosterSize))
+	if err != nil || parameters.GetClipNorm() != r.committeeContext.Parameters.GetClipNorm() {
 		panicOnCorruption(protocol.Cursor{Round: r.context.ID, Phase: r.phase})
 	}
 	return parameters

@@ -45,7 +45,7 @@ func TestFaultDuringApplyIsNeverPublished(t *testing.T) {
 		requireNoError(f.queueChange(control.TaskChange{Task: f.signTask(2)}))
 		publication, err := f.service.getState().preparePublication()
 		requireNoError(err)
-		definition, changeCount := newDefinition(f.authority.Trust().Key()), 0
+		definition, changeCount := newDefinition(f.authority.GetTrust().GetKey()), 0
 		definition.Commands = append(definition.Commands, new(faultyRequest))
 		faulty := machine.New(definition, func(*State) { changeCount++ })
 		requireNoError(faulty.Restore(f.service.machine.Snapshot()))
@@ -61,7 +61,7 @@ func TestFaultDuringApplyIsNeverPublished(t *testing.T) {
 
 func TestFaultDuringRestoreIsNeverPublished(t *testing.T) {
 	f, _ := newTrainedFixture(t)
-	definition := newDefinition(f.authority.Trust().Key())
+	definition := newDefinition(f.authority.GetTrust().GetKey())
 	definition.OldSnapshotDecoders[0] = func(s *State, c *wire.Codec) { s.Code(c); runNextFault(s) }
 	snapshot := f.service.machine.Snapshot()
 	snapshot[0], nextFault = 1, corruptOptimizer
@@ -72,11 +72,11 @@ func TestFaultDuringRestoreIsNeverPublished(t *testing.T) {
 
 func TestFaultInTheCachedParametersDecodesNoTotal(t *testing.T) {
 	r := &newPhaseState(protocol.PhaseDecrypt).round
-	slotCount := r.committeeContext.Parameters.Spec().SlotCount
+	slotCount := r.committeeContext.Parameters.GetSpec().SlotCount
 	verdict := &protocol.Verdict{Passed: make([]bool, slotCount), Counts: make([]int64, slotCount)}
 	_, err := latticeCrypto{}.decodeTotals(r, verdict, nil)
 	requireNoError(err)
-	spec := r.committeeContext.Parameters.Spec()
+	spec := r.committeeContext.Parameters.GetSpec()
 	spec.Dimension *= 4
 	r.committeeContext.Parameters, err = lattice.Derive(spec)
 	requireNoError(err)

@@ -18,7 +18,7 @@ import (
 func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 	for _, name := range []string{"1-decrypt", "4-roster"} {
 		var state *State
-		restored := machine.New(newDefinition(releasedtest.First.LoadTrust(t).Key()), func(published *State) { state = published })
+		restored := machine.New(newDefinition(releasedtest.First.LoadTrust(t).GetKey()), func(published *State) { state = published })
 		releasedtest.Check(t, restored.Restore(releasedtest.First.ReadFile(t, "coordinator/"+name+".snapshot")))
 		before := *state
 		next := chooseCommand(state, 0)

@@ -141,11 +141,11 @@ func (s *State) recordMeasuredRound(finish *finishRound) (isExhausted bool) {
 // decodeMeasuredRound is deterministic on every architecture, like the optimizer.
 func (s *State) decodeMeasuredRound(totals control.Totals) measurement.Round {
 	parameters, dimension := s.round.committeeContext.Parameters, s.task.Policy.Recipe.GetUploadDimension()
-	meterVariance := float64(parameters.NoiseSigma()*parameters.NoiseSigma()) + float64(parameters.GetRoundingVariance())
+	meterVariance := float64(parameters.GetNoiseSigma()*parameters.GetNoiseSigma()) + float64(parameters.GetRoundingVariance())
 	round := measurement.Round{ReceiptCount: s.round.sum.ContributorCount, Slots: make([]measurement.Slot, len(totals))}
-	round.NoiseSigma = math.Sqrt(float64(round.ReceiptCount)*meterVariance) / rotation.Scale(dimension, parameters.ClipNorm())
+	round.NoiseSigma = math.Sqrt(float64(round.ReceiptCount)*meterVariance) / rotation.Scale(dimension, parameters.GetClipNorm())
 	for index, total := range totals {
-		if size, mean := optimizer.Total(total).DecodeMean(dimension, s.bundle.Step, parameters.ClipNorm()); mean != nil {
+		if size, mean := optimizer.Total(total).DecodeMean(dimension, s.bundle.Step, parameters.GetClipNorm()); mean != nil {
 			round.Slots[index] = measurement.Slot{Size: size, Mean: slices.Clone(mean[:s.measurement.getLast().ValueCount])}
 		}
 	}

@@ -50,14 +50,14 @@ func (f *operatorFixture) openNextRound() {
 func (f *operatorFixture) runMeasurementRound() *control.Backup {
 	f.openNextRound()
 	requireNoError(f.applyCommand(machine.Query(f.service.machine, func(s *State) *finishRound {
-		parameters, err := lattice.Derive(s.task.Policy.LatticeSpec(s.task.Policy.MinRosterSize))
+		parameters, err := lattice.Derive(s.task.Policy.GetLatticeSpec(s.task.Policy.MinRosterSize))
 		requireNoError(err)
 		r := &s.round
 		r.phase, r.key, r.tally = protocol.PhaseDecrypt, new(protocol.RoundKey), new(protocol.Tally)
 		r.committeeContext, r.sum = &protocol.CommitteeContext{Parameters: parameters}, &control.Sum{ContributorCount: measuredReceiptCount}
 		s.digest = nil // the sum is a guarded value
 		totals := make(control.Totals, s.task.Policy.Recipe.SlotCount)
-		totals[0] = control.Total{Values: make([]int32, s.task.Policy.Recipe.Dimension()), Count: int64(500 * parameters.ClipNorm())}
+		totals[0] = control.Total{Values: make([]int32, s.task.Policy.Recipe.GetDimension()), Count: int64(500 * parameters.GetClipNorm())}
 		finish := s.newFinish(control.Published, "")
 		finish.Result = &roundResult{Totals: totals, Optimizer: *s.optimizer}
 		return finish

@@ -54,7 +54,7 @@ func (s *State) addReleasedSteps() {
 	s.history = slices.Clone(s.history)
 	step := s.bundle.Step
 	for index, summary := range slices.Backward(s.history) {
-		if summary.Round.Sequence() != s.bundle.Version.Sequence() {
+		if summary.Round.GetSequence() != s.bundle.Version.GetSequence() {
 			return
 		}
 		if summary.Outcome == control.Published || summary.HasOnlyThinSlots() {
@@ -74,11 +74,11 @@ func (s *State) estimateReleasedSpending() (spending control.Spending) {
 		spending.EarlierRho, spending.HasUnknownTasks = taskPolicy.ComputeBudget(), true
 	}
 	for index, summary := range s.history {
-		if summary.Round.Sequence() != taskPolicy.Sequence {
+		if summary.Round.GetSequence() != taskPolicy.Sequence {
 			continue
 		}
 		if index == 0 && len(s.history) == maxHistoryCount { // any round before the history may have had uploads
-			spending.UploadRoundCount = int(summary.Round.Number()) - 1
+			spending.UploadRoundCount = int(summary.Round.GetNumber()) - 1
 		}
 		if summary.RosterCount >= taskPolicy.MinRosterSize || summary.Outcome == control.Unknown {
 			spending.UploadRoundCount++

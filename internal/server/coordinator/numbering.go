@@ -37,11 +37,11 @@ func (n *numberedCommand) Apply(s *State, entry []byte) error {
 	if err != nil || !isPublication(publication) {
 		return protocol.Errorf(protocol.Malformed, "version %v is for the command %T: %v", n.Version, publication, err)
 	}
-	if n.Version.Sequence() != getTaskSequence(s.getTaskAfter(publication)) {
+	if n.Version.GetSequence() != getTaskSequence(s.getTaskAfter(publication)) {
 		return protocol.Errorf(protocol.Conflict, "version %v is of another task", n.Version)
 	}
 	mayHaveSleepingSamples := s.task != nil && s.task.Policy.IsSampled() || s.refreshStartVersion > s.lastOpenedRound
-	isNewTask := n.Version.Sequence() != getTaskSequence(s.task)
+	isNewTask := n.Version.GetSequence() != getTaskSequence(s.task)
 	if err := publication.Apply(s, payload); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (r *renumberBundle) Apply(s *State, _ []byte) error {
 
 // needsRenumbering reports whether meters would refuse a round under the current version, or may have had one.
 func (s *State) needsRenumbering(observed *observations) bool {
-	taskPolicy, number := &s.task.Policy, s.bundle.Version.Number()
+	taskPolicy, number := &s.task.Policy, s.bundle.Version.GetNumber()
 	return observed.mayHaveForgottenSteps || s.hasOutdatedMeasurement() || taskPolicy.GetDraw(number) < getMinDraw(taskPolicy, s.lastOpenedRound) ||
 		taskPolicy.IsSampled() && taskPolicy.GetDraw(number) < taskPolicy.GetDrawAt(observed.getMajorityTime()) || // that sample is asleep
 		observed.getMajorityTime().Sub(taskPolicy.GetRoundTime(number)).Abs() > maxVersionAge
@@ -99,10 +99,10 @@ func (s *State) needsRenumbering(observed *observations) bool {
 
 // getMinDraw returns the lowest draw of taskPolicy that is unused after lastOpenedRound.
 func getMinDraw(taskPolicy *policy.Policy, lastOpenedRound protocol.RoundID) uint32 {
-	if lastOpenedRound.Sequence() != taskPolicy.Sequence {
+	if lastOpenedRound.GetSequence() != taskPolicy.Sequence {
 		return 0
 	}
-	return taskPolicy.GetDraw(lastOpenedRound.Number()) + 1
+	return taskPolicy.GetDraw(lastOpenedRound.GetNumber()) + 1
 }
 
 // computeDrawDelay returns the time until the next round has a draw, or [policy.ErrDrawsExhausted].
@@ -123,7 +123,7 @@ func (s *State) computeDrawDelay(now time.Time) (time.Duration, error) {
 func (s *State) computeOpeningNumber(now time.Time) (uint32, error) {
 	taskPolicy, earliest := &s.task.Policy, now
 	if s.refreshStartVersion > s.lastOpenedRound {
-		if refreshEnd := taskPolicy.GetRoundTime(s.refreshStartVersion.Number()).Add(policy.MaxRefreshDelay); refreshEnd.After(now) {
+		if refreshEnd := taskPolicy.GetRoundTime(s.refreshStartVersion.GetNumber()).Add(policy.MaxRefreshDelay); refreshEnd.After(now) {
 			earliest = refreshEnd
 		}
 	}
@@ -197,8 +197,8 @@ func (s *State) findDrawBlockingReason(now time.Time) string {
 func findMinPublicationTime(taskPolicy *policy.Policy, lastVersion protocol.RoundID, observed *observations) (minTime time.Time, reason string) {
 	minTime = taskPolicy.GetStartTime().Add(time.Second) // second 0 has no number with draw 0
 	reason = fmt.Sprintf("when task %d was signed; if the authority's clock was ahead, correct it and sign a new task", taskPolicy.Sequence)
-	if lastVersion.Sequence() == taskPolicy.Sequence {
-		minTime = taskPolicy.GetRoundTime(lastVersion.Number()).Add(time.Second)
+	if lastVersion.GetSequence() == taskPolicy.Sequence {
+		minTime = taskPolicy.GetRoundTime(lastVersion.GetNumber()).Add(time.Second)
 		reason = fmt.Sprintf("just after version %v; if they were ahead then, abandon any open round and publish a new task", lastVersion)
 	}
 	if unusedTime := observed.termStart.Add(observed.clock.maxOffset).Truncate(time.Second).Add(time.Second); observed.mayHaveForgottenSteps && unusedTime.After(minTime) {
@@ -228,5 +228,5 @@ func (s *State) fillNumbering(status *control.Status, observed *observations) {
 
 // isFarFuture reports whether a meter would refuse version, whichever majority of the coordinator's clocks is right.
 func (o *observations) isFarFuture(taskPolicy *policy.Policy, version protocol.RoundID) bool {
-	return !o.clock.isUnknown && taskPolicy.GetRoundTime(version.Number()).After(o.now.Add(o.clock.maxOffset+policy.MaxClockOffset))
+	return !o.clock.isUnknown && taskPolicy.GetRoundTime(version.GetNumber()).After(o.now.Add(o.clock.maxOffset+policy.MaxClockOffset))
 }

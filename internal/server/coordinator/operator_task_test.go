@@ -63,7 +63,7 @@ func (f *operatorFixture) trainModels(value int32) *control.Backup {
 	finish := machine.Query(f.service.machine, func(s *State) *finishRound {
 		s.round.phase, s.round.key, s.round.tally = protocol.PhaseDecrypt, new(protocol.RoundKey), new(protocol.Tally)
 		next, finish := s.optimizer.Clone(), s.newFinish(control.Published, "")
-		total := optimizer.Total{Values: make([]int32, next.GetRecipe().Dimension()), Count: 1}
+		total := optimizer.Total{Values: make([]int32, next.GetRecipe().GetDimension()), Count: 1}
 		total.Values[0] = value
 		next.Apply(s.bundle.Step, []optimizer.Total{total}, optimizer.Mechanism{ClipNorm: 1})
 		finish.Result = &roundResult{Optimizer: *next, Models: next.EncodeModels()}

@@ -33,7 +33,7 @@ type operatorFixture struct {
 func newOperatorFixture(t *testing.T) *operatorFixture {
 	signer, err := authority.New()
 	requireNoError(err)
-	f := &operatorFixture{t: t, authority: signer, service: NewService(signer.Trust().Key(), nil, slog.New(slog.DiscardHandler)), mux: http.NewServeMux()}
+	f := &operatorFixture{t: t, authority: signer, service: NewService(signer.GetTrust().GetKey(), nil, slog.New(slog.DiscardHandler)), mux: http.NewServeMux()}
 	f.service.Attach(f)
 	f.service.driver.Store(&driver{Service: f.service, monitor: new(monitor)})
 	f.service.driver.Load().hasComparedShard.Store(true)

@@ -22,7 +22,7 @@ func (s *State) isBehind(comparison *control.Comparison) bool {
 // hasForgottenDirective reports whether a shard follows a later directive than the state has produced. The loss of the
 // tasks below minTaskSequence is already recorded.
 func (s *State) hasForgottenDirective(comparison *control.Comparison) bool {
-	return comparison.Round != 0 && comparison.Round.Sequence() >= s.minTaskSequence &&
+	return comparison.Round != 0 && comparison.Round.GetSequence() >= s.minTaskSequence &&
 		(comparison.Round > s.bundle.Version || comparison.Round == s.bundle.Version && comparison.Revision > s.revision)
 }
 
@@ -30,7 +30,7 @@ func (s *State) hasForgottenDirective(comparison *control.Comparison) bool {
 // whose number it has skipped.
 func (s *State) hasForgottenReceipt(comparison *control.Comparison) bool {
 	round := comparison.MissingReceiptRound
-	if round == 0 || round < s.losses.firstKnownRound || round.Sequence() < s.minTaskSequence {
+	if round == 0 || round < s.losses.firstKnownRound || round.GetSequence() < s.minTaskSequence {
 		return false
 	}
 	// A receipt is issued only after its checkpoint is stored. If the shard has the whole checkpoint, that lacks the receipt too.
@@ -107,8 +107,8 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, observed observati
 			return nil, fmt.Errorf("the record of the coordinator's loss waits for %w", err)
 		}
 	default:
-		loss.MinTaskSequence = lastVersion.Sequence() + 1
-		reasons = append(reasons, fmt.Sprintf("this required `blindcohort operator task` with a later task than %d", lastVersion.Sequence()))
+		loss.MinTaskSequence = lastVersion.GetSequence() + 1
+		reasons = append(reasons, fmt.Sprintf("this required `blindcohort operator task` with a later task than %d", lastVersion.GetSequence()))
 	}
 	loss.Reason = strings.Join(reasons, "; ")
 	return loss, nil
@@ -117,7 +117,7 @@ func (s *State) newOwnLoss(comparisons []*control.Comparison, observed observati
 // canContinueTask reports whether the clock will soon give the current task a version above lastVersion and receiptRound.
 // A receipt from the far future is forged, or the clocks were restored with the disks.
 func (s *State) canContinueTask(lastVersion, receiptRound protocol.RoundID, observed *observations) bool {
-	if lastVersion.Sequence() != getTaskSequence(s.task) || !s.task.Policy.HasClockNumbers() || !s.mayPublishTask(s.task) {
+	if lastVersion.GetSequence() != getTaskSequence(s.task) || !s.task.Policy.HasClockNumbers() || !s.mayPublishTask(s.task) {
 		return false
 	}
 	return receiptRound <= lastVersion || !observed.isFarFuture(&s.task.Policy, receiptRound)
@@ -139,7 +139,7 @@ func (s *State) listForgottenRounds(comparisons []*control.Comparison, observed 
 		}
 	}
 	slices.Sort(rounds)
-	return slices.DeleteFunc(slices.Compact(rounds), func(round protocol.RoundID) bool { return round.Sequence() > getTaskSequence(s.task) })
+	return slices.DeleteFunc(slices.Compact(rounds), func(round protocol.RoundID) bool { return round.GetSequence() > getTaskSequence(s.task) })
 }
 
 // findHighestDraw returns a round with the highest draw of the current task that meters may have used by now.

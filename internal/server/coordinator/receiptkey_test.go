@@ -19,7 +19,7 @@ func observeRotation(s *State, rotatedCount int) *observations {
 	for index := range group.Replicas {
 		member := &group.Replicas[index]
 		if member.IsServing, member.ReceiptKey = true, s.task.Policy.ReceiptKey; index < rotatedCount {
-			member.ReceiptKey = identity.NewSigner([32]byte{2}).PublicKey()
+			member.ReceiptKey = identity.NewSigner([32]byte{2}).GetPublicKey()
 		}
 	}
 	return &observations{now: time.Now(), hasComparedShard: true, shards: shardTotals{available: []control.GroupStatus{group}}}

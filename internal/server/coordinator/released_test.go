@@ -12,7 +12,7 @@ func TestReleasedLogsAndSnapshots(t *testing.T) {
 		machinetest.Released[*State]{
 			Release:    release,
 			Directory:  "coordinator",
-			Definition: newDefinition(release.LoadTrust(t).Key()),
+			Definition: newDefinition(release.LoadTrust(t).GetKey()),
 			Describe:   func(state *State) any { return state },
 			Renames: []string{
 				".Review.", ".", "key.Votes", "key.Confirmations", "Key.Votes", "Key.Confirmations",

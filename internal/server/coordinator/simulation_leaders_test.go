@@ -151,15 +151,15 @@ func (s *simulation) checkProposal(state *State, next command) {
 	round := s.getShardRound(state.bundle.Version)
 	switch next := next.(type) {
 	case *closeUpload:
-		if round.receiptCount < state.round.committeeContext.Parameters.MinContributorCount() {
+		if round.receiptCount < state.round.committeeContext.Parameters.GetMinContributorCount() {
 			s.coverage["too few uploads"]++
 			require(s.leaders.now.Sub(round.receiptTime) >= state.schedule.StallTimeout, "%v is refused while receipts are flowing", state.getCursor())
 		}
 	case *fixSum:
-		require(round.receiptCount >= state.round.committeeContext.Parameters.MinContributorCount(), "%v continues with too few uploads", state.getCursor())
+		require(round.receiptCount >= state.round.committeeContext.Parameters.GetMinContributorCount(), "%v continues with too few uploads", state.getCursor())
 	case *finishRound:
 		if next.Summary.Outcome == control.Refused {
-			require(round.receiptCount < state.round.committeeContext.Parameters.MinContributorCount(), "%v is refused with enough uploads", state.getCursor())
+			require(round.receiptCount < state.round.committeeContext.Parameters.GetMinContributorCount(), "%v is refused with enough uploads", state.getCursor())
 		}
 		require(next.Result == nil || !round.hasLostState, "%v gets a result although a shard has lost state", state.getCursor())
 	}
@@ -251,7 +251,7 @@ func (placeholderCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, 
 	totals := make(control.Totals, len(verdict.Passed))
 	for slot, hasPassed := range verdict.Passed {
 		if hasPassed {
-			totals[slot] = control.Total{Values: make([]int32, r.context.Task.Policy.Recipe.Dimension()), Count: int64(r.context.ID)}
+			totals[slot] = control.Total{Values: make([]int32, r.context.Task.Policy.Recipe.GetDimension()), Count: int64(r.context.ID)}
 			totals[slot].Values[0] = 1
 		}
 	}

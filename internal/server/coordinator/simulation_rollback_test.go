@@ -105,7 +105,7 @@ func (s *rollbackSimulation) step() {
 	if version := s.bundle.Version; version != previous.bundle.Version {
 		require(version > s.lastVersion, "version %v is published after %v", version, s.lastVersion)
 		medianTime := s.trueTime.Add(slices.Sorted(slices.Values(s.clockOffsets))[1])
-		require(!s.taskPolicy.GetRoundTime(version.Number()).After(medianTime), "version %v is ahead of a majority's clocks", version)
+		require(!s.taskPolicy.GetRoundTime(version.GetNumber()).After(medianTime), "version %v is ahead of a majority's clocks", version)
 		s.lastVersion = version
 	}
 	if opened := s.lastOpenedRound; opened != previous.lastOpenedRound {

@@ -39,7 +39,7 @@ func TestOpeningWaitsForRecordedSleepingMeters(t *testing.T) {
 			if test.isNewTask {
 				f.publishChanges(control.TaskChange{Task: f.signTask(2)})
 			}
-			s := newState(f.authority.Trust().Key())
+			s := newState(f.authority.GetTrust().GetKey())
 			requireNoError(wire.Unmarshal(wire.Marshal(f.service.getState()), s))
 			if s.remainingRoundCount = 1; test.hasRoster {
 				s.history = []control.RoundSummary{{Round: protocol.NewRoundID(1, 1), RosterCount: fleetSize}}

@@ -26,7 +26,7 @@ func TestSpendingOutlastsTaskButNotBudgetEpoch(t *testing.T) {
 	for _, step := range []struct {
 		addedSequence, addedEpoch uint32
 		expected                  control.Spending
-	}{{0, 0, s.spending}, {1, 0, control.Spending{EarlierRho: s.task.Policy.ParticipationCost()}}, {1, 1, control.Spending{}}} {
+	}{{0, 0, s.spending}, {1, 0, control.Spending{EarlierRho: s.task.Policy.ComputeParticipationCost()}}, {1, 1, control.Spending{}}} {
 		next := &publishChanges{inRound: inRound{s.bundle.Version}, PendingRevision: s.pending.revision, Task: *s.task, Bundle: s.bundle}
 		next.Task.Policy.Sequence += step.addedSequence
 		next.Task.Policy.BudgetEpoch += step.addedEpoch

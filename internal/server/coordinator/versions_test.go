@@ -16,7 +16,7 @@ func (s *State) observeNextSecond(observed observations) *observations {
 		observed.now = observed.now.Add(time.Second)
 	}
 	if s.task != nil {
-		if next := s.task.Policy.GetRoundTime(s.bundle.Version.Number()).Add(time.Second); next.After(observed.now) {
+		if next := s.task.Policy.GetRoundTime(s.bundle.Version.GetNumber()).Add(time.Second); next.After(observed.now) {
 			observed.now = next
 		}
 	}
@@ -39,7 +39,7 @@ func (f *operatorFixture) recordOwnLoss(comparisons ...*control.Comparison) {
 // expectServedTask expects no bundle if sequence is 0.
 func (f *operatorFixture) expectServedTask(sequence uint32) {
 	f.t.Helper()
-	if directive, _ := f.service.publisher.GetDirective(); directive.Announcement.Round.Sequence() != sequence {
+	if directive, _ := f.service.publisher.GetDirective(); directive.Announcement.Round.GetSequence() != sequence {
 		f.t.Fatalf("version %v is served, expected one of task %d", directive.Announcement.Round, sequence)
 	}
 }
@@ -55,7 +55,7 @@ func TestLossOfBothGroupsNeedsNoNewTask(t *testing.T) {
 			f.recordOwnLoss(comparisons...)
 			f.expectServedTask(1)
 			state := f.service.getState()
-			if versionTime := state.task.Policy.GetRoundTime(state.bundle.Version.Number()); !versionTime.After(time.Now()) {
+			if versionTime := state.task.Policy.GetRoundTime(state.bundle.Version.GetNumber()); !versionTime.After(time.Now()) {
 				t.Errorf("version %v has the time %v, at which a forgotten one may have been published", state.bundle.Version, versionTime)
 			}
 			expectUnknownSpending(t, state)

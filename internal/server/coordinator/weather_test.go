@@ -8,7 +8,7 @@ import (
 )
 
 func encodeWeatherDays(firstDay, dayCount int) []byte {
-	return weather.FromHourly(time.Date(2026, 1, firstDay, 0, 0, 0, 0, time.UTC), make([]float32, 24*dayCount), nil).Encode()
+	return weather.NewSeriesFromHourly(time.Date(2026, 1, firstDay, 0, 0, 0, 0, time.UTC), make([]float32, 24*dayCount), nil).Encode()
 }
 
 func TestWeatherMergesWithPublishedAndQueuedDays(t *testing.T) {

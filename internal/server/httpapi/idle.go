@@ -49,7 +49,7 @@ func (p *publication) getNextRoundSchedule() control.NextRoundSchedule {
 
 // awaitsTask reports whether the meter takes no part in the published task, and waits for the next.
 func (a announcementPoll) awaitsTask(p *publication) bool {
-	return a.target.Round.Number() == 0 && a.target.Round.Sequence() > p.directive.Announcement.Round.Sequence()
+	return a.target.Round.GetNumber() == 0 && a.target.Round.GetSequence() > p.directive.Announcement.Round.GetSequence()
 }
 
 func (a announcementPoll) isPaused(p *publication) bool {
@@ -58,7 +58,7 @@ func (a announcementPoll) isPaused(p *publication) bool {
 
 // getSequence returns the first task whose rounds need the meter.
 func (a announcementPoll) getSequence(p *publication) uint32 {
-	sequence := p.directive.Announcement.Round.Sequence()
+	sequence := p.directive.Announcement.Round.GetSequence()
 	if a.awaitsTask(p) {
 		return sequence + 1
 	}

@@ -47,11 +47,11 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 	requireNoError(t, err)
 	certificate, err := issuer.IssueServer("test")
 	requireNoError(t, err)
-	node, err := identity.ParseNode(certificate, issuer.Trust())
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
 	requireNoError(t, err)
 
-	mux, config, logger := http.NewServeMux(), node.PublicTLS(), slog.New(slog.DiscardHandler)
-	s := &testServer{DirectivePublisher: NewDirectivePublisher(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.Trust().ClientTLS()}
+	mux, config, logger := http.NewServeMux(), node.NewPublicTLS(), slog.New(slog.DiscardHandler)
+	s := &testServer{DirectivePublisher: NewDirectivePublisher(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.GetTrust().NewClientTLS()}
 	s.availability, s.stopServing = context.WithCancel(t.Context())
 	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)

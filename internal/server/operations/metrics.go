@@ -124,12 +124,12 @@ func collectCluster(w metricWriter, report *overview.Report) {
 	}
 	w.writeGauge("round_phase_age_seconds", "How long the leader has observed the current phase.", report.PhaseSeconds)
 	w.writeGauge("coordinator_loss_timestamp_seconds", "When the coordinator last recorded a loss of its own state, or 0.", float64(report.FindLastLossTime(control.CoordinatorGroup))/1e9)
-	w.writeGauge("round_number", "Identifies the current round within its task. The numbers rise, but are not consecutive.", float64(report.Round.Number()))
+	w.writeGauge("round_number", "Identifies the current round within its task. The numbers rise, but are not consecutive.", float64(report.Round.GetNumber()))
 	w.writeGauge("round_opening_timestamp_seconds", "When the open round opened, or 0.", float64(report.OpeningUnixNano)/1e9)
 	if !report.Time.IsZero() {
 		w.writeGauge("clock_timestamp_seconds", "The time that a majority of the coordinator's clocks has reached.", float64(report.Time.UnixMilli())/1e3)
 	}
-	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.Sequence()))
+	w.writeGauge("task_sequence", "The current task's sequence number.", float64(report.Round.GetSequence()))
 	w.writeGauge("training_steps_completed", "Steps of the training schedule that are done.", float64(report.CountCompletedSteps()))
 	for _, counter := range report.Progress {
 		labeled := w.withLabels(prometheus.Labels{"kind": counter.Name})

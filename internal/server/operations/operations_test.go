@@ -187,7 +187,7 @@ func TestLostStateAndRemediesAreShown(t *testing.T) {
 
 func TestWeatherAndTheWholeBudgetAreShown(t *testing.T) {
 	f, status := newFixture(t), newStatus(t)
-	status.Spending.EarlierRho = status.Policy.ComputeBudget() - status.Policy.ParticipationCost()
+	status.Spending.EarlierRho = status.Policy.ComputeBudget() - status.Policy.ComputeParticipationCost()
 	f.status.Store(status)
 	metrics := f.expectPage(t, "/metrics", http.StatusOK,
 		"blindcohort_weather_coverage 8\n", "blindcohort_weather_end_timestamp_seconds 864000\n", "blindcohort_privacy_uploads_remaining_min 0\n")

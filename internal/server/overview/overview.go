@@ -127,7 +127,7 @@ func NewReport(status *control.Status) (*Report, error) {
 		return report, nil
 	}
 	rosterSize := findLatestRosterSize(status)
-	parameters, err := lattice.Derive(status.Policy.LatticeSpec(rosterSize))
+	parameters, err := lattice.Derive(status.Policy.GetLatticeSpec(rosterSize))
 	if err != nil {
 		return nil, fmt.Errorf("parameters of task %d: %w", status.Policy.Sequence, err)
 	}
@@ -139,7 +139,7 @@ func NewReport(status *control.Status) (*Report, error) {
 		report.listDrawWarnings(), report.listBudgetWarnings(), report.listLossWarnings())
 	report.Encryption = &Encryption{
 		RosterSize:       rosterSize,
-		CiphertextBytes:  parameters.CiphertextSize(),
+		CiphertextBytes:  parameters.GetCiphertextSize(),
 		CommitteeSize:    lattice.CommitteeSize,
 		Threshold:        lattice.Threshold,
 		Quorum:           policy.Quorum,
@@ -194,7 +194,7 @@ func classifyState(status *control.Status) State {
 
 // hasRoster reports whether a finished round belongs to the current task and got past check-in.
 func hasRoster(status *control.Status, summary *control.RoundSummary) bool {
-	return summary.Round.Sequence() == status.Policy.Sequence && summary.RosterCount >= status.Policy.MinRosterSize
+	return summary.Round.GetSequence() == status.Policy.Sequence && summary.RosterCount >= status.Policy.MinRosterSize
 }
 
 func findLatestRosterSize(status *control.Status) int {
@@ -214,7 +214,7 @@ func findLatestRosterSize(status *control.Status) int {
 func (r *Report) listCounters(parameters *lattice.Parameters) []Counter {
 	requiredReceiptCount := 0
 	if HasReached(r.Status, protocol.PhaseDeal) {
-		requiredReceiptCount = parameters.MinContributorCount()
+		requiredReceiptCount = parameters.GetMinContributorCount()
 	}
 	isPartial := HasReached(r.Status, protocol.PhaseCheckIn) && hasUnavailableShard(r.Status)
 	return []Counter{

@@ -66,7 +66,7 @@ func TestRemainingUploadsCountEarlierTasks(t *testing.T) {
 	}{{0, 0, 300, "probably offline"}, {200, 1, 99, "probably offline"}, {299, 1, 0, "Budgets may have run out"}, {299, 50, 0, "Budgets may have run out"}} {
 		status := newIdleStatus(t)
 		status.Phase, status.PhaseSeconds = "check_in", 30
-		status.Spending = control.Spending{EarlierRho: float64(test.earlierCount) * status.Policy.ParticipationCost(), UploadRoundCount: test.taskCount}
+		status.Spending = control.Spending{EarlierRho: float64(test.earlierCount) * status.Policy.ComputeParticipationCost(), UploadRoundCount: test.taskCount}
 		report := mustNewReport(t, status)
 		if count, text := report.Privacy.MinRemainingUploadCount, report.DescribeTurnout(); count != test.expectedCount || !strings.Contains(text, test.expectedCause) {
 			t.Errorf("%+v: %d uploads are left, and the turnout is %q", test, count, text)
@@ -89,7 +89,7 @@ func TestPrivacyBoundFollowsFromTheClockAndNotFromRecords(t *testing.T) {
 		taskPolicy := status.Policy
 		status.EarlierBudgetRho = taskPolicy.ComputeBudget()
 		taskPolicy.BudgetEpoch, taskPolicy.MaxRound, taskPolicy.DrawInterval, taskPolicy.SigningUnixNano = test.budgetEpoch, 1000, time.Hour, time.Now().Add(-test.taskAge).UnixNano()
-		expected := privacy.ComputeEpsilon(float64(test.expectedCount)*taskPolicy.ParticipationCost(), taskPolicy.Delta)
+		expected := privacy.ComputeEpsilon(float64(test.expectedCount)*taskPolicy.ComputeParticipationCost(), taskPolicy.Delta)
 		if actual := mustNewReport(t, status).Privacy; math.Abs(*actual.EpsilonBound-expected) > 0.01 || *actual.MaxEpochEpsilonSpent != 0 {
 			t.Errorf("%s: the privacy figures are %+v, expected the bound %v and no recorded spending", name, actual, expected)
 		}

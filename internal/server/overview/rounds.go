@@ -47,14 +47,14 @@ func FormatRound(status *control.Status, round protocol.RoundID) string {
 		}
 	}
 	if taskPolicy := status.Policy; known.Step == 0 {
-		if taskPolicy != nil && taskPolicy.Sequence == round.Sequence() && taskPolicy.HasClockNumbers() {
-			return fmt.Sprintf("the round of %s in task %d", FormatTime(taskPolicy.GetRoundTime(round.Number()).UnixNano()), taskPolicy.Sequence)
+		if taskPolicy != nil && taskPolicy.Sequence == round.GetSequence() && taskPolicy.HasClockNumbers() {
+			return fmt.Sprintf("the round of %s in task %d", FormatTime(taskPolicy.GetRoundTime(round.GetNumber()).UnixNano()), taskPolicy.Sequence)
 		}
 		return fmt.Sprintf("round %v", round)
 	}
-	text := fmt.Sprintf("step %d of task %d", known.Step, round.Sequence())
+	text := fmt.Sprintf("step %d of task %d", known.Step, round.GetSequence())
 	if known.IsMeasurement {
-		text = fmt.Sprintf("a measurement round of task %d", round.Sequence())
+		text = fmt.Sprintf("a measurement round of task %d", round.GetSequence())
 	}
 	if known.OpeningUnixNano != 0 {
 		text += fmt.Sprintf(" (opened %s)", FormatTime(known.OpeningUnixNano))

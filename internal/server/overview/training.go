@@ -53,10 +53,10 @@ func listScheduleRounds(status *control.Status) []control.RoundSummary {
 	history := slices.DeleteFunc(slices.Clone(status.History), func(summary control.RoundSummary) bool { return summary.IsMeasurement })
 	for index, summary := range slices.Backward(history) {
 		isContinued := nextStep > 1 && (summary.Step == nextStep-1 || summary.Step == nextStep && summary.Outcome != control.Published)
-		if summary.Round.Sequence() != sequence && !isContinued {
+		if summary.Round.GetSequence() != sequence && !isContinued {
 			return history[index+1:]
 		}
-		sequence, nextStep = summary.Round.Sequence(), summary.Step
+		sequence, nextStep = summary.Round.GetSequence(), summary.Step
 	}
 	return history
 }
@@ -76,7 +76,7 @@ func summarizeTraining(status *control.Status, parameters *lattice.Parameters) *
 			t.Losses = append(t.Losses, estimate)
 		}
 		// A round that ends before its roster is fixed has a count of 0, however many meters came.
-		if summary.Round.Sequence() == status.Policy.Sequence && (summary.RosterCount > 0 || strings.Contains(summary.Reason, "meters checked in")) {
+		if summary.Round.GetSequence() == status.Policy.Sequence && (summary.RosterCount > 0 || strings.Contains(summary.Reason, "meters checked in")) {
 			turnout := Turnout{summary.Round, summary.RosterCount, summary.RosterCount}
 			if t.Turnout != nil {
 				turnout.PeakRosterCount = max(turnout.PeakRosterCount, t.Turnout.PeakRosterCount)
@@ -99,10 +99,10 @@ func estimateLoss(summary *control.RoundSummary, parameters *lattice.Parameters)
 	if size <= 0 {
 		return LossEstimate{}, false
 	}
-	spec := parameters.Spec()
+	spec := parameters.GetSpec()
 	uploadFraction := float64(summary.ReceiptCount) / float64(max(summary.RosterCount, 1))
-	totalSigma := parameters.NoiseSigma() * math.Sqrt(slotCount*uploadFraction*float64(spec.RosterSize))
-	meanSigma := totalSigma / (size * rotation.Scale(spec.Dimension, parameters.ClipNorm()))
+	totalSigma := parameters.GetNoiseSigma() * math.Sqrt(slotCount*uploadFraction*float64(spec.RosterSize))
+	meanSigma := totalSigma / (size * rotation.Scale(spec.Dimension, parameters.GetClipNorm()))
 	return LossEstimate{summary.Round, summary.Step, lossSum / size, marginFactor * recipe.DecodeLossSigma(meanSigma)}, true
 }
 

@@ -48,7 +48,7 @@ func TestTrendSeparatesChangeFromNoise(t *testing.T) {
 func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 	const trialCount = 400
 	taskPolicy, summary := newIdleStatus(t).Policy, newPublishedRound(1, 0)
-	parameters, err := lattice.Derive(taskPolicy.LatticeSpec(summary.RosterCount))
+	parameters, err := lattice.Derive(taskPolicy.GetLatticeSpec(summary.RosterCount))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,12 +57,12 @@ func TestLossMarginMatchesDecodedNoise(t *testing.T) {
 	for range trialCount {
 		totals := make([]optimizer.Total, 2)
 		for slot, size := range []int{7000, 3000} {
-			totals[slot] = optimizer.Total{Values: make([]int32, taskPolicy.Recipe.Dimension()), Count: int64(size * parameters.ClipNorm())}
+			totals[slot] = optimizer.Total{Values: make([]int32, taskPolicy.Recipe.GetDimension()), Count: int64(size * parameters.GetClipNorm())}
 			for index := range totals[slot].Values {
-				totals[slot].Values[index] = int32(random.NormFloat64() * parameters.NoiseSigma() * math.Sqrt(float64(summary.ReceiptCount)))
+				totals[slot].Values[index] = int32(random.NormFloat64() * parameters.GetNoiseSigma() * math.Sqrt(float64(summary.ReceiptCount)))
 			}
 		}
-		for slot, metrics := range state.Apply(1, totals, optimizer.Mechanism{ClipNorm: parameters.ClipNorm()}) {
+		for slot, metrics := range state.Apply(1, totals, optimizer.Mechanism{ClipNorm: parameters.GetClipNorm()}) {
 			summary.Slots[slot] = control.SlotSummary(metrics)
 		}
 		estimate, _ := estimateLoss(&summary, parameters)

@@ -42,7 +42,7 @@ func (t participationTable) addRound(meterID identity.MeterID, round protocol.Ro
 type countParticipations struct{ meterList }
 
 func (p *countParticipations) Apply(s *State, _ []byte) error {
-	if p.Round.Sequence() == s.getCursor().Round.Sequence() {
+	if p.Round.GetSequence() == s.getCursor().Round.GetSequence() {
 		for _, meterID := range p.MeterIDs {
 			s.participations.addRound(meterID, p.Round)
 		}

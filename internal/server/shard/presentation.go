@@ -38,7 +38,7 @@ func (r *recordMissingReceipt) Apply(s *State, _ []byte) error {
 // current task count, so that a new task ends the effect of a stolen receipt key.
 func (s *State) lacksReceipt(receipt *protocol.Receipt) bool {
 	switch round := s.getCursor().Round; {
-	case round == 0 || receipt.Round.Sequence() != round.Sequence() ||
+	case round == 0 || receipt.Round.GetSequence() != round.GetSequence() ||
 		protocol.AssignPartition(receipt.MeterID, len(s.directive.Announcement.Directory.Shards)) != s.index:
 		return false
 	case receipt.Round < round:
@@ -54,14 +54,14 @@ func (s *State) lacksReceipt(receipt *protocol.Receipt) bool {
 // updateFirstEvidenceRound must follow each change of the directive, whose announcement was previous.
 func (s *State) updateFirstEvidenceRound(previous *protocol.Announcement) {
 	current := &s.directive.Announcement
-	if current.Round.Sequence() == previous.Round.Sequence() && len(current.Directory.Shards) == len(previous.Directory.Shards) {
+	if current.Round.GetSequence() == previous.Round.GetSequence() && len(current.Directory.Shards) == len(previous.Directory.Shards) {
 		return
 	}
 	if taskPolicy := s.getPolicy(); taskPolicy == nil || !taskPolicy.HasClockNumbers() {
 		return
 	}
 	// A cluster may have forgotten an earlier run of the task, so its receipts count unless a meter may have moved from another shard.
-	switch firstRound := protocol.NewRoundID(current.Round.Sequence(), 1); {
+	switch firstRound := protocol.NewRoundID(current.Round.GetSequence(), 1); {
 	case previous.Round == 0 && s.index == 0: // no task is published without shard 0
 		s.firstEvidenceRound, s.archive.firstRound = firstRound, firstRound
 	case previous.Round != 0 && previous.Round < firstRound:

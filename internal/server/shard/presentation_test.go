@@ -113,7 +113,7 @@ func TestReceiptOfARoundThatHasNotOpenedProvesItsLoss(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		r.uploadTo(0)
 		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
-		r.presentReceipt(r.signReceipt(protocol.NewRoundID(r.round.ID.Sequence()+1, 1)))
+		r.presentReceipt(r.signReceipt(protocol.NewRoundID(r.round.ID.GetSequence()+1, 1)))
 		if r.presentReceipt(r.signReceipt(r.round.ID + 2)) {
 			r.t.Error("a later receipt proves a loss in the sealed round")
 		}
@@ -154,14 +154,14 @@ func TestSealedShardReportsALaterReceipt(t *testing.T) {
 func TestReceiptUnderARotatedKeyProvesALossOnceItsTaskIsPublished(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		signer, task := identity.NewSigner([32]byte{2}), *r.round.Task
-		task.Policy.Sequence, task.Policy.ReceiptKey = 2, signer.PublicKey()
+		task.Policy.Sequence, task.Policy.ReceiptKey = 2, signer.GetPublicKey()
 		receipt := &protocol.Receipt{Round: protocol.NewRoundID(2, 1), MeterID: r.other.id}
 		receipt.Signature = signer.Sign(receipt.ComputeDigest())
 		if r.presentReceipt(receipt) {
 			r.t.Error("the receipt proves a loss in the earlier task")
 		}
 		var err error
-		r.round, err = protocol.NewRound(receipt.Round, &task, r.authority.PublicKey())
+		r.round, err = protocol.NewRound(receipt.Round, &task, r.authority.GetPublicKey())
 		r.check(err)
 		r.openCheckIn(r.round.ID)
 		r.EnterPhase(r.round, protocol.PhaseRoster, &r.key)

@@ -15,8 +15,8 @@ func (r *uploadRound) drawVote(isVerifier bool) protocol.Vote {
 	taskPolicy := &r.round.Task.Policy
 	for id := identity.MeterID(100); ; id++ {
 		keys := identity.NewMeterKeys([32]byte{byte(id), byte(id >> 8)})
-		if (taskPolicy.DrawRole(keys.VRF.Evaluate(taskPolicy.SortitionInput(r.round.ID.Number()))) == protocol.NewVerifierRole(0)) == isVerifier {
-			credential := identity.Credential{MeterID: id, SigningKey: keys.Signer.PublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true, FirstSequence: 1}
+		if (taskPolicy.DrawRole(keys.VRF.Evaluate(taskPolicy.GetSortitionInput(r.round.ID.GetNumber()))) == protocol.NewVerifierRole(0)) == isVerifier {
+			credential := identity.Credential{MeterID: id, SigningKey: keys.Signer.GetPublicKey(), VRFKey: keys.VRF.GetPublicKey(), Eligible: true, FirstSequence: 1}
 			credential.Signature = r.authority.Sign(credential.ComputeDigest())
 			return r.round.NewVote(keys, credential, r.round.HashRangeRequest())
 		}

@@ -9,8 +9,8 @@ import (
 
 // checkReceiptKey refuses a step toward an upload whose receipt the meter could not verify under the round's task.
 func (s *Service) checkReceiptKey(current roundParameters) error {
-	if s.receiptSigner.PublicKey() != current.round.Task.Policy.ReceiptKey {
-		return protocol.Errorf(protocol.Unavailable, "this replica lacks the receipt key of task %d", current.round.ID.Sequence())
+	if s.receiptSigner.GetPublicKey() != current.round.Task.Policy.ReceiptKey {
+		return protocol.Errorf(protocol.Unavailable, "this replica lacks the receipt key of task %d", current.round.ID.GetSequence())
 	}
 	return nil
 }

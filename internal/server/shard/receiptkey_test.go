@@ -13,9 +13,9 @@ import (
 func TestReplicaWithoutTheReceiptKeyRefusesCheckIns(t *testing.T) {
 	runUploadRound(t, func(r *uploadRound) {
 		task := protocoltest.NewTask(2)
-		task.Policy.ReceiptKey = identity.NewSigner([32]byte{2}).PublicKey()
+		task.Policy.ReceiptKey = identity.NewSigner([32]byte{2}).GetPublicKey()
 		var err error
-		r.round, err = protocol.NewRound(protocol.NewRoundID(2, 1), task, r.authority.PublicKey())
+		r.round, err = protocol.NewRound(protocol.NewRoundID(2, 1), task, r.authority.GetPublicKey())
 		r.check(err)
 		r.openCheckIn(r.round.ID)
 		if _, err := r.checkIn(r.meter.id); protocol.GetCode(err) != protocol.Unavailable {
@@ -38,8 +38,8 @@ func TestReplicaWhoseReceiptKeyChangesDuringARoundRefusesKeyAndUploads(t *testin
 			r.check(err)
 		}
 		r.expectRefusal(attempt.NewCommitmentRequest(), protocol.Unavailable, "lacks the receipt key")
-		if key := r.GetStatus(0).ReceiptKey; key != rotated.PublicKey() {
-			r.t.Errorf("the status has receipt key %v, expected %v", key, rotated.PublicKey())
+		if key := r.GetStatus(0).ReceiptKey; key != rotated.GetPublicKey() {
+			r.t.Errorf("the status has receipt key %v, expected %v", key, rotated.GetPublicKey())
 		}
 		r.EnterPhase(r.round, protocol.PhaseSeal, &r.key)
 		r.expectRefusal(recordRequest, protocol.Closed, "")

@@ -15,7 +15,7 @@ func TestReleasedLogsAndSnapshots(t *testing.T) {
 		machinetest.Released[*State]{
 			Release:    release,
 			Directory:  "shard",
-			Definition: newDefinition(1, release.LoadTrust(t).Key()),
+			Definition: newDefinition(1, release.LoadTrust(t).GetKey()),
 			Describe: func(state *State) any {
 				fields := releasedtest.Fields{"state": state, "bundleChecksum": httpapi.ChecksumBundle(state.directive.Bundle)}
 				fields["encodedMeterIDs"] = wire.Marshal(wire.Func(func(c *wire.Codec) { wire.List(c, &state.meterIDs) }))[4:]

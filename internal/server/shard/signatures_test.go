@@ -13,7 +13,7 @@ import (
 func newSignatureChecks(count int) (checks []*signatureCheck) {
 	for index := range count {
 		signer, digest := identity.NewSigner([32]byte{byte(index)}), wire.Digest{byte(index)}
-		checks = append(checks, &signatureCheck{signedDigest: signedDigest{signer.PublicKey(), digest, signer.Sign(digest)}})
+		checks = append(checks, &signatureCheck{signedDigest: signedDigest{signer.GetPublicKey(), digest, signer.Sign(digest)}})
 	}
 	return checks
 }

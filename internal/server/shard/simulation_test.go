@@ -40,7 +40,7 @@ type material struct {
 }
 
 var getMaterial = sync.OnceValue(func() *material {
-	parameters, err := lattice.Derive(protocoltest.NewTask(1).Policy.LatticeSpec(protocoltest.RosterSize))
+	parameters, err := lattice.Derive(protocoltest.NewTask(1).Policy.GetLatticeSpec(protocoltest.RosterSize))
 	requireNoError(err)
 	encodedKey, err := parameters.CombinePieces(slices.Repeat([][]byte{keyshare.NewPiece(parameters, keyshare.Seed{})}, lattice.Threshold))
 	requireNoError(err)
@@ -48,14 +48,14 @@ var getMaterial = sync.OnceValue(func() *material {
 	requireNoError(err)
 	m := &material{parameters: parameters}
 	for index := range m.ciphertexts {
-		noised, err := encrypt.AddNoise(parameters, encrypt.Contribution{Values: make([]int32, parameters.Spec().Dimension)})
+		noised, err := encrypt.AddNoise(parameters, encrypt.Contribution{Values: make([]int32, parameters.GetSpec().Dimension)})
 		requireNoError(err)
 		ephemeral, _ := encrypt.NewEphemeral(parameters)
 		m.ciphertexts[index], err = ephemeral.Encrypt(parameters, key, noised)
 		requireNoError(err)
 		m.hashes[index] = sha256.Sum256(m.ciphertexts[index])
 	}
-	m.ciphertexts[truncatedIndex] = m.ciphertexts[truncatedIndex][:parameters.CiphertextSize()-1]
+	m.ciphertexts[truncatedIndex] = m.ciphertexts[truncatedIndex][:parameters.GetCiphertextSize()-1]
 	return m
 })
 
@@ -149,12 +149,12 @@ func (s *simulation) sendDirective(directive *control.Directive) {
 
 // issueDirective moves the coordinator to cursor. It may add a shard between rounds.
 func (s *simulation) issueDirective(cursor protocol.Cursor) {
-	next := control.Directive{Revision: 1, Publication: s.published, Task: wire.Marshal(protocoltest.NewTask(cursor.Round.Sequence()))}
+	next := control.Directive{Revision: 1, Publication: s.published, Task: wire.Marshal(protocoltest.NewTask(cursor.Round.GetSequence()))}
 	shardCount := 1
 	if len(s.directives) > 0 {
 		previous := &s.directives[len(s.directives)-1]
 		shardCount = len(previous.Announcement.Directory.Shards)
-		if previous.Announcement.Round.Sequence() == cursor.Round.Sequence() { // a restore from a backup restarts revisions
+		if previous.Announcement.Round.GetSequence() == cursor.Round.GetSequence() { // a restore from a backup restarts revisions
 			next.Revision = previous.Revision + 1
 		}
 	}
@@ -185,7 +185,7 @@ func (s *simulation) advanceCoordinator() {
 	switch draw := s.random.Float64(); {
 	case draw < 0.1: // a change of members
 	case draw < 0.13: // a new task
-		cursor = protocol.Cursor{Round: protocol.NewRoundID(cursor.Round.Sequence()+1, 1)}
+		cursor = protocol.Cursor{Round: protocol.NewRoundID(cursor.Round.GetSequence()+1, 1)}
 	case draw < 0.18 || cursor.Phase == protocol.PhaseSeal:
 		if s.sealed.Round == cursor.Round {
 			s.published = s.sealed

@@ -21,7 +21,7 @@ func (f *fixture) editContributions(slot, count int, edit func(*history.Contribu
 // inflateThinSlot makes count meters of slot 0 dishonest, each with meterCount in the count of slot 1.
 func (f *fixture) inflateThinSlot(count int, meterCount float64) {
 	f.editContributions(0, count, func(c *history.Contribution) {
-		c.Dishonesty, c.Weight, c.Counts[1] = "at_bound", 0, int32(meterCount*float64(f.parameters.ClipNorm()))
+		c.Dishonesty, c.Weight, c.Counts[1] = "at_bound", 0, int32(meterCount*float64(f.parameters.GetClipNorm()))
 	})
 }
 
@@ -74,7 +74,7 @@ func TestGateThresholdAllowsForInflatedCounts(t *testing.T) {
 		t.Fatalf("the allowance for 100 stolen keys is %.1f meters", allowance)
 	}
 	// This count passes the gate without the allowance, and fails it with the allowance.
-	current.slots[0].noisedCount = int64((f.parameters.ReleaseThreshold(fixtureMeterCount) + allowance/2) * float64(f.parameters.ClipNorm()))
+	current.slots[0].noisedCount = int64((f.parameters.ReleaseThreshold(fixtureMeterCount) + allowance/2) * float64(f.parameters.GetClipNorm()))
 	var finding Finding
 	if checkGate(current, &finding); !strings.Contains(strings.Join(finding.Examples, "\n"), "but passed is true") {
 		t.Errorf("violations = %q", finding.Examples)

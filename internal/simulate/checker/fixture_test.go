@@ -57,17 +57,17 @@ func newFixture(t testing.TB) *fixture {
 	failOnError(t, err)
 	taskPolicy, err := policy.Plan(policy.Request{
 		MinRosterSize: 400, MaxRosterSize: 500, EligibleFraction: 1, Recipe: trainingRecipe,
-		ReceiptKey: f.receiptSigner.PublicKey(), Sequence: 1, BudgetEpoch: 1, MaxParticipations: 1,
+		ReceiptKey: f.receiptSigner.GetPublicKey(), Sequence: 1, BudgetEpoch: 1, MaxParticipations: 1,
 	})
 	failOnError(t, err)
 	task, err := issuer.SignPolicy(taskPolicy)
 	failOnError(t, err)
-	f.parameters, err = lattice.Derive(taskPolicy.LatticeSpec(fixtureMeterCount))
+	f.parameters, err = lattice.Derive(taskPolicy.GetLatticeSpec(fixtureMeterCount))
 	failOnError(t, err)
 
 	f.result = &history.Result{
 		Task: wire.Marshal(task), OpenTime: fixtureTime, EndTime: fixtureTime.Add(time.Minute),
-		Totals: control.Totals{{Values: make([]int32, trainingRecipe.Dimension())}, {}},
+		Totals: control.Totals{{Values: make([]int32, trainingRecipe.GetDimension())}, {}},
 		Summary: control.RoundSummary{
 			Round: fixtureRound, Outcome: control.Published, RosterCount: fixtureMeterCount, ReceiptCount: fixtureMeterCount,
 			Slots: []control.SlotSummary{{Released: true}, {}},
@@ -78,7 +78,7 @@ func newFixture(t testing.TB) *fixture {
 		outage.MeterIDs = append(outage.MeterIDs, id)
 	}
 	f.driver = []history.Record{
-		{Run: &history.Run{TrustPEM: string(issuer.TrustPEM()), LoadPartCount: 1}},
+		{Run: &history.Run{TrustPEM: string(issuer.GetTrustPEM()), LoadPartCount: 1}},
 		{Time: fixtureTime.Add(time.Second), Fault: outage},
 		{Time: fixtureTime.Add(2 * time.Second), Fault: &history.Fault{IsEnd: true}},
 		{Round: fixtureRound, Result: f.result},
@@ -118,13 +118,13 @@ func (f *fixture) addExchange(id identity.MeterID, route protocol.Route, argumen
 }
 
 func (f *fixture) drawNoise() int32 {
-	return int32(math.Round(f.random.NormFloat64() * f.parameters.NoiseSigma()))
+	return int32(math.Round(f.random.NormFloat64() * f.parameters.GetNoiseSigma()))
 }
 
 func (f *fixture) addContributor(id identity.MeterID) {
 	contribution := &history.Contribution{Slot: int(id%3) / 2, Weight: 1}
 	for slot, total := range f.result.Totals {
-		values := make([]int32, f.parameters.Spec().Dimension)
+		values := make([]int32, f.parameters.GetSpec().Dimension)
 		for index := range values {
 			values[index] = f.drawNoise()
 		}
@@ -134,11 +134,11 @@ func (f *fixture) addContributor(id identity.MeterID) {
 		contribution.Noised = append(contribution.Noised, history.Project(values))
 		contribution.Unrounded = append(contribution.Unrounded, history.Project(values))
 		if contribution.Counts = append(contribution.Counts, f.drawNoise()); slot == contribution.Slot {
-			contribution.Counts[slot] += int32(f.parameters.ClipNorm())
+			contribution.Counts[slot] += int32(f.parameters.GetClipNorm())
 		}
 	}
 	f.result.Totals[0].Count += int64(contribution.Counts[0])
-	f.result.Summary.Slots[0].Size = float64(f.result.Totals[0].Count) / float64(f.parameters.ClipNorm())
+	f.result.Summary.Slots[0].Size = float64(f.result.Totals[0].Count) / float64(f.parameters.GetClipNorm())
 	f.addRecord(id, history.Record{Session: &history.Session{GroupIndex: contribution.Slot}})
 	f.addRecord(id, history.Record{Bundle: &history.Bundle{Version: fixtureRound - 1, Hash: []byte{1}}})
 	f.addRecord(id, history.Record{Bundle: &history.Bundle{Version: fixtureRound, Hash: []byte{2}}})

@@ -99,7 +99,7 @@ func checkNoise(r *round, finding *Finding) {
 				cleanProjection history.Projection
 			)
 			if s.contribution.Slot == slot {
-				cleanCount, cleanProjection = s.contribution.Weight*r.parameters.ClipNorm(), s.contribution.Quantized
+				cleanCount, cleanProjection = s.contribution.Weight*r.parameters.GetClipNorm(), s.contribution.Quantized
 			}
 			sampleCount++
 			countSquares += math.Pow(float64(int(s.contribution.Counts[slot])-cleanCount), 2)

@@ -67,7 +67,7 @@ func (r *round) deriveFacts(authority identity.PublicKey) error {
 	r.policy = &task.Policy
 	if rosterSize := r.result.Summary.RosterCount; rosterSize > 0 {
 		var err error
-		if r.parameters, err = lattice.Derive(r.policy.LatticeSpec(rosterSize)); err != nil {
+		if r.parameters, err = lattice.Derive(r.policy.GetLatticeSpec(rosterSize)); err != nil {
 			return err
 		}
 	}
@@ -141,11 +141,11 @@ func (r *round) computeInflationAllowance() float64 {
 		return 0
 	}
 	countMargin := math.Ceil(countMarginSigmas * r.computeNoiseSigma())
-	return float64(min(r.policy.GetRoundKeyBound(), minGroupSize-1)) * countMargin / float64(r.parameters.ClipNorm())
+	return float64(min(r.policy.GetRoundKeyBound(), minGroupSize-1)) * countMargin / float64(r.parameters.GetClipNorm())
 }
 
 // computeNoiseSigma returns the documented sigma of one meter's noise.
 func (r *round) computeNoiseSigma() float64 {
 	honestCount := r.getMinContributorCount() - r.policy.GetRoundKeyBound()
-	return max(minNoiseSigma, r.policy.NoiseMultiplier*float64(r.parameters.ClipNorm())/math.Sqrt(float64(honestCount)))
+	return max(minNoiseSigma, r.policy.NoiseMultiplier*float64(r.parameters.GetClipNorm())/math.Sqrt(float64(honestCount)))
 }

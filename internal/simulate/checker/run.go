@@ -161,7 +161,7 @@ func (r *run) assembleRounds() error {
 	}
 	r.rounds = slices.SortedFunc(maps.Values(r.roundsByID), func(a, b *round) int { return cmp.Compare(a.id, b.id) })
 	for _, current := range r.rounds {
-		if err := current.deriveFacts(trust.Key()); err != nil {
+		if err := current.deriveFacts(trust.GetKey()); err != nil {
 			return fmt.Errorf("%s: round %v: %w", r.directory, current.id, err)
 		}
 	}

@@ -42,7 +42,7 @@ func checkTotals(r *round, finding *Finding) {
 				slot, actual, total.Count, expected.projection, expected.noisedCount)
 		}
 		if r.parameters != nil && slot < len(summary.Slots) {
-			if size := float64(total.Count) / float64(r.parameters.ClipNorm()); summary.Slots[slot].Size != size {
+			if size := float64(total.Count) / float64(r.parameters.GetClipNorm()); summary.Slots[slot].Size != size {
 				finding.addViolation("slot %d has noised_size %v, but its count gives %v", slot, summary.Slots[slot].Size, size)
 			}
 		}
@@ -99,7 +99,7 @@ func checkThinSlots(r *round, finding *Finding) {
 // and their counts also exceed what the release threshold allows for.
 func (r *round) isFilledByDishonestMeters(sum slotSum) bool {
 	return r.parameters != nil && sum.memberCount+r.dishonestCount >= minGroupSize &&
-		float64(sum.memberCount)+float64(sum.dishonestPart)/float64(r.parameters.ClipNorm()) >= minGroupSize+r.computeInflationAllowance()
+		float64(sum.memberCount)+float64(sum.dishonestPart)/float64(r.parameters.GetClipNorm()) >= minGroupSize+r.computeInflationAllowance()
 }
 
 // checkGate recomputes each decision of the count gate from the receipted contributions.
@@ -111,7 +111,7 @@ func checkGate(r *round, finding *Finding) {
 	if minCount := r.getMinContributorCount(); len(r.receipts) < minCount {
 		finding.addViolation("%d uploads were decrypted, but the noise needs %d", len(r.receipts), minCount)
 	}
-	clipNorm := float64(r.parameters.ClipNorm())
+	clipNorm := float64(r.parameters.GetClipNorm())
 	threshold := minGroupSize + r.computeInflationAllowance() + gateMarginSigmas*r.computeNoiseSigma()*math.Sqrt(float64(len(r.receipts)))/clipNorm
 	const thresholdTolerance = 0.01 // the sampler's sigma may be rounded up
 	isReleased := r.listReleased()

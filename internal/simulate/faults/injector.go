@@ -227,7 +227,7 @@ func (i *Injector) recordFault(f *fault) {
 
 func listNames(targets []*servers.Server) (names []string) {
 	for _, s := range targets {
-		names = append(names, s.Name())
+		names = append(names, s.GetName())
 	}
 	return names
 }

@@ -70,11 +70,11 @@ func (c *capture) relayConnection(raw net.Conn, index int) {
 	closeBoth := func() { _, _ = raw.Close(), near.Close() }
 	defer closeBoth()
 
-	kind, outerConfig, innerConfig := "public", c.server.PublicTLS(), c.trust.ClientTLS()
+	kind, outerConfig, innerConfig := "public", c.server.NewPublicTLS(), c.trust.NewClientTLS()
 	if !c.isPublic {
-		kind, outerConfig, innerConfig = "peer", c.server.PeerServerTLS(), c.server.PeerClientTLS()
+		kind, outerConfig, innerConfig = "peer", c.server.NewPeerServerTLS(), c.server.NewPeerClientTLS()
 		outerConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			config := c.server.PeerServerTLS()
+			config := c.server.NewPeerServerTLS()
 			config.NextProtos = hello.SupportedProtos
 			return config, nil
 		}
@@ -84,8 +84,8 @@ func (c *capture) relayConnection(raw net.Conn, index int) {
 		return
 	}
 	state := outer.ConnectionState()
-	if identity.PeerRole(&state) == identity.RoleOperator {
-		innerConfig = c.operator.PeerClientTLS()
+	if identity.GetPeerRole(&state) == identity.RoleOperator {
+		innerConfig = c.operator.NewPeerClientTLS()
 	}
 	if state.NegotiatedProtocol != "" {
 		innerConfig.NextProtos = []string{state.NegotiatedProtocol}

@@ -61,7 +61,7 @@ func (h *Homes) GenerateTestReadings(id identity.MeterID) (home *readings.Hourly
 // GetMeasuredPeriod returns the last day and the number of the days with readings in a measurement round.
 func (h *Homes) GetMeasuredPeriod() (lastDay weather.Date, dayCount int) {
 	dayCount = h.countDays(h.scenario.RoundCount)
-	return weather.DateOf(h.fleet.Date(dayCount - 1)), dayCount
+	return weather.ConvertToDate(h.fleet.GetDate(dayCount - 1)), dayCount
 }
 
 // GenerateLaterLoad returns the load of meter id on the days after the measurement, without the defects of its readings.
@@ -73,11 +73,11 @@ func (h *Homes) GenerateLaterLoad(id identity.MeterID) *readings.Hourly {
 
 // GetWeather returns the weather that is known in round: the past days and the next day's forecast.
 func (h *Homes) GetWeather(round int) *weather.Series {
-	return h.fleet.Weather().TruncateAfter(weather.DateOf(h.fleet.Date(h.countDays(round))))
+	return h.fleet.GetWeather().TruncateAfter(weather.ConvertToDate(h.fleet.GetDate(h.countDays(round))))
 }
 
 // GetTestWeather returns the day-ahead weather forecasts of all days, the held-out ones included.
-func (h *Homes) GetTestWeather() *weather.Series { return h.fleet.Weather() }
+func (h *Homes) GetTestWeather() *weather.Series { return h.fleet.GetWeather() }
 
 // describeHome returns the home with its last change of profile up to round. A change shows in the
 // readings that its round adds.

@@ -65,7 +65,7 @@ func (s *session) tamperWithCounts(encryptCounts func([]int32) ([]byte, error), 
 // does the most harm among the strategies that journal/dishonest-meters.md compares.
 func (r *round) computeHarmfulDirection() []float32 {
 	training := r.plan.Policy.Recipe
-	direction := make([]float32, training.Dimension())
+	direction := make([]float32, training.GetDimension())
 	for index := range training.WeightCount {
 		direction[index] = -1
 	}

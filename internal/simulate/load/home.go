@@ -54,7 +54,7 @@ func DeriveKeys(meter population.Meter) *identity.MeterKeys {
 // enroll has the authority sign the meter's keys.
 func (h *home) enroll(issuer *authority.Authority) {
 	h.keys = DeriveKeys(h.Meter)
-	h.credential = issuer.Enroll(h.ID, h.keys.PublicKeys(), h.Eligible)
+	h.credential = issuer.Enroll(h.ID, h.keys.GetPublicKeys(), h.Eligible)
 }
 
 // boot returns a context that ends when the meter crashes, and the disk to start from.

@@ -26,8 +26,8 @@ func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *upload
 	// Its proof and the three copies of its witness are about twice the ciphertext. Between proof steps it
 	// keeps its Merkle leaves.
 	const leavesSize = 192 << 10
-	spec := parameters.Spec()
-	size := int64(8*spec.SlotCount*spec.Dimension + 4*parameters.CiphertextSize() + leavesSize)
+	spec := parameters.GetSpec()
+	size := int64(8*spec.SlotCount*spec.Dimension + 4*parameters.GetCiphertextSize() + leavesSize)
 	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
 }
 

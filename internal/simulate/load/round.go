@@ -96,7 +96,7 @@ func (p *process) newRound(plan RoundPlan) (*round, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.parameters, err = lattice.Derive(plan.Policy.LatticeSpec(plan.Policy.MaxRosterSize)); err != nil {
+	if r.parameters, err = lattice.Derive(plan.Policy.GetLatticeSpec(plan.Policy.MaxRosterSize)); err != nil {
 		return nil, err
 	}
 	r.uploads = newUploadLimiter(r.parameters, p.options.MemoryLimit)

@@ -166,7 +166,7 @@ func (s *session) newMeterConfig(storage store.Store, network client.Options) me
 	config := meter.Config{
 		Keys:         s.home.keys,
 		Credential:   s.home.credential,
-		Trust:        s.round.authority.Trust(),
+		Trust:        s.round.authority.GetTrust(),
 		Servers:      s.listShardAddresses(),
 		Store:        storage,
 		Learner:      s,
@@ -250,7 +250,7 @@ func (s *session) checkBundle(task *policy.Task, bundle *protocol.Bundle) {
 	}
 	h.lastVersion, h.mayRefetch = max(h.lastVersion, bundle.Version), false
 	if r.protocolRound.Load() == nil {
-		if roundParameters, err := protocol.NewRound(r.id, task, r.authority.Trust().Key()); err == nil {
+		if roundParameters, err := protocol.NewRound(r.id, task, r.authority.GetTrust().GetKey()); err == nil {
 			r.protocolRound.Store(roundParameters)
 		}
 	}

@@ -80,7 +80,7 @@ func (c *roundCheck) checkGroupSize(index int, slot *Slot, parameters *lattice.P
 		return
 	}
 	dishonestCount := c.countMeters(func(meter load.MeterResult) bool { return meter.HasReceipt && meter.Dishonesty.ChangesUpload() })
-	maxCount := float64(slot.TrueCount) + float64(dishonestCount)*(1+float64(parameters.GetCountMargin())/float64(parameters.ClipNorm()))
+	maxCount := float64(slot.TrueCount) + float64(dishonestCount)*(1+float64(parameters.GetCountMargin())/float64(parameters.GetClipNorm()))
 	if slot.TrueCount+dishonestCount < lattice.MinGroupSize || maxCount < parameters.ReleaseThreshold(0) {
 		c.addViolation("slot %d was released with %d contributors, fewer than %d", index, slot.TrueCount, lattice.MinGroupSize)
 	} else {

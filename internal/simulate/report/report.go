@@ -193,7 +193,7 @@ func (b *Builder) Finish() *Report {
 		maxCount = max(maxCount, count)
 	}
 	if maxCount > 0 {
-		b.EpsilonMax = privacy.ComputeEpsilon(float64(maxCount)*b.Policy.ParticipationCost(), pass.Delta)
+		b.EpsilonMax = privacy.ComputeEpsilon(float64(maxCount)*b.Policy.ComputeParticipationCost(), pass.Delta)
 	}
 	if maxCount > b.Policy.MaxParticipations {
 		b.AddViolation("a meter encrypted in %d rounds, above max_participations %d", maxCount, b.Policy.MaxParticipations)

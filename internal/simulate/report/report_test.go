@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 		MinRosterSize: meterCount, MaxRosterSize: 2 * meterCount, EligibleFraction: 1, Recipe: training, Sequence: 1, MaxParticipations: 1,
 	})
 	checkError(err)
-	parameters, err := lattice.Derive(f.Policy.LatticeSpec(meterCount))
+	parameters, err := lattice.Derive(f.Policy.GetLatticeSpec(meterCount))
 	checkError(err)
 
 	for index := range meterCount {
@@ -73,8 +73,8 @@ func newFixture(t *testing.T) *fixture {
 		})
 	}
 	random, total, sum := rand.New(rand.NewPCG(1, 2)), control.Total{Count: 77}, load.SlotSum{Count: 77}
-	for index := range training.Dimension() {
-		value := int64(index) + int64(random.NormFloat64()*f.Policy.NoiseMultiplier*float64(parameters.ClipNorm()))
+	for index := range training.GetDimension() {
+		value := int64(index) + int64(random.NormFloat64()*f.Policy.NoiseMultiplier*float64(parameters.GetClipNorm()))
 		total.Values, sum.Noised, sum.Noise = append(total.Values, int32(value)), append(sum.Noised, value), append(sum.Noise, value-int64(index))
 	}
 	f.result.Sums = []load.SlotSum{sum, {}}

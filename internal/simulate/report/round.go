@@ -328,7 +328,7 @@ func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
 		c.addViolation("the total of slot %d is not the sum of the %d receipted contributions", index, c.round.ReceiptCount)
 	}
 
-	parameters, err := lattice.Derive(c.Policy.LatticeSpec(c.Summary.RosterCount))
+	parameters, err := lattice.Derive(c.Policy.GetLatticeSpec(c.Summary.RosterCount))
 	if err != nil {
 		c.addViolation("slot %d was released under no valid parameters: %v", index, err)
 		return
@@ -338,7 +338,7 @@ func (c *roundCheck) checkTotal(index int, slot *Slot, total control.Total) {
 	for _, noise := range expected.Noise { // the total's rounding errors would hide a deficit of noise
 		sumOfSquares += float64(noise) * float64(noise)
 	}
-	requiredSigma, sampleCount := c.Policy.NoiseMultiplier*float64(parameters.ClipNorm()), float64(len(total.Values))
+	requiredSigma, sampleCount := c.Policy.NoiseMultiplier*float64(parameters.GetClipNorm()), float64(len(total.Values))
 	slot.NoiseVarianceRatio = sumOfSquares / sampleCount / (requiredSigma * requiredSigma)
 	if slot.NoiseVarianceRatio < 1-varianceToleranceFactor*math.Sqrt(2/sampleCount) {
 		c.addViolation("the noise in slot %d has %.3f of the variance that the policy requires", index, slot.NoiseVarianceRatio)

@@ -36,7 +36,7 @@ func (c *Cluster) ConfigureTask(ctx context.Context, schedule control.Schedule, 
 	if err := control.Retry(ctx, func() error { return coordinator.ChangeTask(ctx, change) }); err != nil {
 		return err
 	}
-	_, err = c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round.Sequence() == change.Task.Policy.Sequence })
+	_, err = c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Round.GetSequence() == change.Task.Policy.Sequence })
 	return err
 }
 

@@ -60,7 +60,7 @@ func (s *Server) startProcess(options *faultserver.Options, coreCount int) (*pro
 	if options != nil {
 		own := *options
 		if own.TrafficDirectory != "" {
-			own.TrafficDirectory = filepath.Join(own.TrafficDirectory, s.Name())
+			own.TrafficDirectory = filepath.Join(own.TrafficDirectory, s.GetName())
 		}
 		encoded, encodeErr := json.Marshal(own)
 		command.Args = []string{command.Args[0], FaultServerCommand, s.ConfigPath, string(encoded)}
@@ -146,7 +146,7 @@ func (s *Server) reconcileProcess() (err error) {
 		}
 	}
 	if err = cmp.Or(err, p.setPaused(isPaused)); err != nil {
-		return fmt.Errorf("control server %s: %w", s.Name(), err)
+		return fmt.Errorf("control server %s: %w", s.GetName(), err)
 	}
 	return nil
 }
@@ -173,7 +173,7 @@ func (s *Server) collectFailure() {
 		const quotedSize = 2000
 		state, _ := s.process.Wait()
 		log, _ := os.ReadFile(filepath.Join(s.Directory, localcluster.LogFileName)) // unreadable: nothing to quote
-		s.failure = cmp.Or(s.failure, fmt.Errorf("server %s ended by itself (%v); its log ends with %q", s.Name(), state, log[max(len(log)-quotedSize, 0):]))
+		s.failure = cmp.Or(s.failure, fmt.Errorf("server %s ended by itself (%v); its log ends with %q", s.GetName(), state, log[max(len(log)-quotedSize, 0):]))
 		s.process = nil
 		s.onFailure(s.failure)
 	default:

@@ -30,7 +30,7 @@ func breachReplica(t *testing.T, cluster *clustertest.Cluster) *breachedReplica 
 	cluster.StopServer(member)
 	stolen, err := identity.LoadNode(member.CertificateFile, cluster.Trust)
 	requireNoError(t, err)
-	clientTLS, serverTLS := stolen.PeerClientTLS(), stolen.PeerServerTLS()
+	clientTLS, serverTLS := stolen.NewPeerClientTLS(), stolen.NewPeerServerTLS()
 	clientTLS.NextProtos, serverTLS.NextProtos = []string{"blindcohort-raft/1"}, []string{"blindcohort-raft/1"}
 
 	config := replica.Config{
@@ -45,7 +45,7 @@ func breachReplica(t *testing.T, cluster *clustertest.Cluster) *breachedReplica 
 	}
 	breached := new(breachedReplica)
 	openNode := func() error {
-		service := shard.NewService(0, cluster.Trust.Key(), stolen.ReceiptSigner(), 0, member.DataDirectory, slog.New(slog.DiscardHandler))
+		service := shard.NewService(0, cluster.Trust.GetKey(), stolen.GetReceiptSigner(), 0, member.DataDirectory, slog.New(slog.DiscardHandler))
 		config.StateMachine = service.GetStateMachine()
 		node, err := replica.Open(config)
 		if err == nil {

@@ -19,7 +19,7 @@ import (
 const clusterMeterCount = 400
 
 func newRound(cluster *clustertest.Cluster, id protocol.RoundID) (*protocol.Round, error) {
-	return protocol.NewRound(id, cluster.Task, cluster.Trust.Key())
+	return protocol.NewRound(id, cluster.Task, cluster.Trust.GetKey())
 }
 
 // uploadForgery takes a stolen meter through a round of the real servers, and has the breached replica
@@ -33,7 +33,7 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, breached *
 	if err != nil {
 		return err
 	}
-	shard := client.New(client.Options{TLS: cluster.Trust.ClientTLS()}).NewSession(cluster.Layout.ListPublicAddresses())
+	shard := client.New(client.Options{TLS: cluster.Trust.NewClientTLS()}).NewSession(cluster.Layout.ListPublicAddresses())
 	defer shard.Close()
 	newRequest := func(route protocol.Route, body []byte, arguments ...any) client.Request {
 		return client.Request{Route: route, Arguments: append([]any{id}, arguments...), Body: [][]byte{body}, MaxResponseSize: 1 << 20}
@@ -111,7 +111,7 @@ func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) 
 
 // fetchBundle returns the published bundle once its version is above version.
 func fetchBundle(ctx context.Context, cluster *clustertest.Cluster, version protocol.RoundID) (bundle protocol.Bundle) {
-	session := client.New(client.Options{TLS: cluster.Trust.ClientTLS()}).NewSession(cluster.Layout.ListPublicAddresses())
+	session := client.New(client.Options{TLS: cluster.Trust.NewClientTLS()}).NewSession(cluster.Layout.ListPublicAddresses())
 	defer session.Close()
 	cluster.Check(session.Fetch(ctx, client.Request{Route: protocol.RouteBundle, Arguments: []any{version}, MaxResponseSize: 1 << 20}, &bundle))
 	return bundle

@@ -41,7 +41,7 @@ func TestRevokedKeyCannotConfirm(t *testing.T) {
 		revokedID = holders[0]
 		task, err := s.authority.SignRevocations(&s.task, policy.Revocations{Sequence: 1, MeterIDs: []identity.MeterID{revokedID}})
 		requireNoError(s.t, err)
-		s.openRound(task, s.round.ID.Number())
+		s.openRound(task, s.round.ID.GetNumber())
 		s.key = key
 		for index, meterID := range holders[1:] {
 			s.key.Confirmations[index] = s.newConfirmation(s.meters[meterID])

@@ -42,12 +42,12 @@ func newSeed() (seed [32]byte) {
 
 func enroll(issuer *authority.Authority, meterID identity.MeterID, isEligible bool) enrollee {
 	keys := identity.NewMeterKeys(newSeed())
-	return enrollee{keys, issuer.Enroll(meterID, keys.PublicKeys(), isEligible)}
+	return enrollee{keys, issuer.Enroll(meterID, keys.GetPublicKeys(), isEligible)}
 }
 
 func (e enrollee) drawRole(round *protocol.Round) policy.Role {
 	taskPolicy := &round.Task.Policy
-	return taskPolicy.DrawRole(e.keys.VRF.Evaluate(taskPolicy.SortitionInput(round.ID.Number())))
+	return taskPolicy.DrawRole(e.keys.VRF.Evaluate(taskPolicy.GetSortitionInput(round.ID.GetNumber())))
 }
 
 func (e enrollee) newVote(round *protocol.Round, digest wire.Digest) protocol.Vote {
@@ -84,7 +84,7 @@ func (f *fleet) signTask(t *testing.T, sequence uint32) *policy.Task {
 	requireNoError(t, err)
 	planned, err := policy.Plan(policy.Request{
 		MinRosterSize: rosterSize, MaxRosterSize: 2 * rosterSize, EligibleFraction: 1,
-		Recipe: training, ReceiptKey: f.receiptSigner.PublicKey(), Sequence: sequence,
+		Recipe: training, ReceiptKey: f.receiptSigner.GetPublicKey(), Sequence: sequence,
 		Epsilon: 8, MaxParticipations: 4,
 	})
 	requireNoError(t, err)

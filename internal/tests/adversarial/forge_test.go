@@ -12,7 +12,7 @@ type forgery func(p *lattice.Parameters) []byte
 // forgeZero returns the encryption of zero with no randomness, which is valid under every key. It is
 // the control of the other forgeries.
 func forgeZero(p *lattice.Parameters) []byte {
-	ciphertext := make([]byte, p.CiphertextSize())
+	ciphertext := make([]byte, p.GetCiphertextSize())
 	ciphertext[0] = p.NewSum().Marshal()[0] // the format version
 	return ciphertext
 }
@@ -30,7 +30,7 @@ func forgeConstant(p *lattice.Parameters) []byte {
 func forgeCounts(p *lattice.Parameters) []byte {
 	ciphertext := forgeZero(p)
 	end, _ := locateFirstSlot(p)
-	fillWithGarbage(ciphertext[end-p.CountsSize() : end-p.CountsSize()/2])
+	fillWithGarbage(ciphertext[end-p.GetCountsSize() : end-p.GetCountsSize()/2])
 	return ciphertext
 }
 
@@ -53,8 +53,8 @@ func forgeBody(p *lattice.Parameters) []byte {
 // locateFirstSlot returns the offsets of the key coefficients and the body of slot 0.
 func locateFirstSlot(p *lattice.Parameters) (start, end int) {
 	slotsSize := p.SumSize() - p.GetHeaderSumSize()
-	start = p.CiphertextSize() - slotsSize
-	return start, start + slotsSize/p.Spec().SlotCount
+	start = p.GetCiphertextSize() - slotsSize
+	return start, start + slotsSize/p.GetSpec().SlotCount
 }
 
 func fillWithGarbage(field []byte) {

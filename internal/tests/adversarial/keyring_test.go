@@ -46,8 +46,8 @@ func TestServerRollsKeyringBack(t *testing.T) {
 
 				openRound(current)
 				home, hasCheckedIn, _ := s.runNewMeter(func(config *meter.Config) {
-					id, keys := config.Credential.MeterID, config.Keys.PublicKeys()
-					config.Trust, config.Credential, config.Cache = older.Trust(), older.Enroll(id, keys, false), nil
+					id, keys := config.Credential.MeterID, config.Keys.GetPublicKeys()
+					config.Trust, config.Credential, config.Cache = older.GetTrust(), older.Enroll(id, keys, false), nil
 				})
 				if !hasCheckedIn {
 					s.t.Fatalf("the meter has not checked in: %v", home.Err)

@@ -18,7 +18,7 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 	first := getRecording(t).attested
 	var second *snapshot
 	first.resume(t, func(s *script) {
-		s.openRound(&s.task, s.round.ID.Number()+1)
+		s.openRound(&s.task, s.round.ID.GetNumber()+1)
 		s.bundle.Step++
 		s.collectCheckIns()
 		s.collectDeals()
@@ -73,7 +73,7 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 					}
 				}
 				time.Sleep(test.pause)
-				s.openRoundAt(0, second.round.ID.Number()+1)
+				s.openRoundAt(0, second.round.ID.GetNumber()+1)
 				if s.bundle.Step = second.bundle.Step; !test.isAbandoned {
 					s.bundle.Step++
 				}

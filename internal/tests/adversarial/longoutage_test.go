@@ -145,7 +145,7 @@ func TestMeterLeavesItsRoundForAReplacedShard(t *testing.T) {
 			request.Address = serverAddress
 			response, err := s.serve(ctx, request, send)
 			if isLost = request.Route == protocol.RouteCheckIn; isLost {
-				s.openRound(&s.task, s.round.ID.Number()+1)
+				s.openRound(&s.task, s.round.ID.GetNumber()+1)
 			}
 			return response, err
 		}
@@ -228,7 +228,7 @@ func TestRestartedKeyHolderYieldsToIdleHandlerAndNextRound(t *testing.T) {
 			if outageStart.IsZero() && request.Route == protocol.RouteCheckIn {
 				outageStart = time.Now()
 			} else if !outageStart.IsZero() && s.round.ID == firstRound {
-				s.openRound(&s.task, firstRound.Number()+1)
+				s.openRound(&s.task, firstRound.GetNumber()+1)
 			}
 			return s.serve(ctx, request, send)
 		}

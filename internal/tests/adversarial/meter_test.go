@@ -163,7 +163,7 @@ func TestServerRollsBackBundleOrTask(t *testing.T) {
 		targetMeter, err := meter.New(s.newConfig(targetMeterID))
 		requireNoError(s.t, err)
 		requireNoError(s.t, targetMeter.Refresh(s.t.Context(), s.round.ID))
-		s.openRound(task, s.round.ID.Number()+1)
+		s.openRound(task, s.round.ID.GetNumber()+1)
 		trained = s.takeSnapshot()
 	})
 	if t.Failed() {
@@ -226,7 +226,7 @@ func TestMeterRecoversFromFalseDirectory(t *testing.T) {
 		if _, err := targetMeter.Participate(s.t.Context()); !errors.Is(err, client.ErrUnreachable) {
 			s.t.Fatalf("error is %v, expected the false directory to be unreachable", err)
 		}
-		s.renumberRound(s.round.ID.Number()) // the same draw, in which the target has no role
+		s.renumberRound(s.round.ID.GetNumber()) // the same draw, in which the target has no role
 		s.announcement.Directory = directory
 		if result, err := targetMeter.Participate(s.t.Context()); result.Outcome != meter.OutcomeReceipted {
 			s.t.Errorf("outcome is %q with error %v, expected a receipt", result.Outcome, err)

@@ -31,7 +31,7 @@ func TestMeterRecoversAReceiptUnderTheNextTasksKey(t *testing.T) {
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		rotated, taskPolicy, record := identity.NewSigner([32]byte{9}), u.task.Policy, decode[protocol.Record](u.t, u.recordBody)
-		taskPolicy.Sequence, taskPolicy.ReceiptKey = taskPolicy.Sequence+1, rotated.PublicKey()
+		taskPolicy.Sequence, taskPolicy.ReceiptKey = taskPolicy.Sequence+1, rotated.GetPublicKey()
 		next, err := u.authority.SignPolicy(taskPolicy)
 		requireNoError(u.t, err)
 		receipt := record.NewReceipt(u.round.ID)

@@ -37,7 +37,7 @@ func enrollBatch(t *testing.T, registry *authority.Registry, firstID identity.Me
 	for offset := range identity.MeterID(meterCount) {
 		keys := identity.NewMeterKeys(newSeed())
 		batch = append(batch, enrollee{keys: keys})
-		requests = append(requests, authority.Enrollment{MeterID: firstID + offset, Keys: keys.PublicKeys(), Eligible: true})
+		requests = append(requests, authority.Enrollment{MeterID: firstID + offset, Keys: keys.GetPublicKeys(), Eligible: true})
 	}
 	credentials, err := registry.Enroll(requests)
 	requireNoError(t, err)
@@ -58,7 +58,7 @@ func (s *script) certifyWithStolenKeys(task *policy.Task, stolen []enrollee, tar
 		s.openRound(task, number)
 		ticketHolders = slices.DeleteFunc(slices.Clone(stolen), func(e enrollee) bool { return e.drawRole(s.round) != protocol.KeyHolderRole })
 	}
-	time.Sleep(time.Until(task.Policy.GetRoundTime(s.round.ID.Number())))
+	time.Sleep(time.Until(task.Policy.GetRoundTime(s.round.ID.GetNumber())))
 	parameters, err := s.round.DeriveParameters(task.Policy.MaxRosterSize)
 	requireNoError(s.t, err)
 	publicKey := slices.Concat(latticetest.NewCommittee(s.t, parameters).EncodedPublicKey, countstest.NewCommittee(s.round.GetSlotCount()).PublicKey)
@@ -133,7 +133,7 @@ func TestOutsiderIsNotCounted(t *testing.T) {
 	})
 	requireNoError(t, err)
 	afterOutgrowing := enrollBatch(t, registry, 2, 3)[0]
-	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())
+	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.GetTrust().GetKey())
 	requireNoError(t, err)
 	parameters, err := round.DeriveHeaderParameters()
 	requireNoError(t, err)

@@ -117,7 +117,7 @@ func (s *script) newConfig(meterID identity.MeterID) meter.Config {
 		learner = clustertest.ConstantLearner(getSlot(meterID))
 	}
 	return meter.Config{
-		Keys: s.meters[meterID].keys, Credential: s.meters[meterID].credential, Trust: s.authority.Trust(),
+		Keys: s.meters[meterID].keys, Credential: s.meters[meterID].credential, Trust: s.authority.GetTrust(),
 		Servers: []string{serverAddress}, Network: client.Options{Intercept: s.serve},
 		Store: s.disks[meterID], Learner: learner, Cache: s.cache,
 		Hooks: &testhooks.Functions{OnEncrypt: func(_ protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {

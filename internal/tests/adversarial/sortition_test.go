@@ -19,7 +19,7 @@ func TestLateEnrollmentCannotGrindSortition(t *testing.T) {
 	task, err := registry.StartTask(getRecording(t).attested.task.Policy, authority.TaskOptions{})
 	requireNoError(t, err)
 	late := enrollBatch(t, registry, batchSize, batchSize)
-	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.Trust().Key())
+	round, err := protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, 1), task, registry.GetTrust().GetKey())
 	requireNoError(t, err)
 
 	verifyWinner := func(batch []enrollee) error {

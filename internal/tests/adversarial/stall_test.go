@@ -75,7 +75,7 @@ func TestMeterThatRefusesNextTaskRecoversItsReceipt(t *testing.T) {
 	t.Parallel()
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
-		u.openRound(u.signTask(u.t, u.task.Policy.Sequence), u.round.ID.Number()+1)
+		u.openRound(u.signTask(u.t, u.task.Policy.Sequence), u.round.ID.GetNumber()+1)
 		_, err := u.participate(time.Minute)
 		if u.checkRefusal(err, "different policy"); u.loadLedger().Receipt == nil {
 			u.t.Error("the ledger has no receipt")
@@ -88,7 +88,7 @@ func TestMeterJoinsNoRoundBeforeItsReceiptIsRecorded(t *testing.T) {
 	runUpload(t, func(u *uploadRun) {
 		u.leaveUploadPending()
 		charged, errDiskFull := u.round.ID, errors.New("disk full")
-		u.openRound(&u.task, charged.Number()+1)
+		u.openRound(&u.task, charged.GetNumber()+1)
 		u.editConfig = func(config *meter.Config) {
 			config.OnUploadEnd = func(ledger meter.Ledger) error {
 				if result := ledger.GetLastResult(); result.Round != charged || result.Receipt == nil {

@@ -79,7 +79,7 @@ func getRecording(t *testing.T) *recording {
 func (s *script) openRound(task *policy.Task, number uint32) {
 	s.t.Helper()
 	var err error
-	s.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, number), task, s.authority.Trust().Key())
+	s.round, err = protocol.NewRound(protocol.NewRoundID(task.Policy.Sequence, number), task, s.authority.GetTrust().GetKey())
 	requireNoError(s.t, err)
 	addresses := []string{serverAddress}
 	s.transcript, s.responses = newTranscript(), responses{

@@ -78,7 +78,7 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 	f := newFleet(t)
 	certificate, err := f.authority.IssueServer("test")
 	requireNoError(t, err)
-	node, err := identity.ParseNode(certificate, f.authority.Trust())
+	node, err := identity.ParseNode(certificate, f.authority.GetTrust())
 	requireNoError(t, err)
 	task := f.signTask(t, 1)
 	for _, status := range []int{
@@ -106,11 +106,11 @@ func TestMeterIgnoresRedirectsAndEmbeddedAddresses(t *testing.T) {
 			writer.WriteHeader(status)
 			_, _ = writer.Write(body)
 		}))
-		adversarialServer.TLS = node.PublicTLS()
+		adversarialServer.TLS = node.NewPublicTLS()
 		adversarialServer.StartTLS()
 		configuredAddress := adversarialServer.Listener.Addr().String()
 		home := &clustertest.Home{Config: meter.Config{
-			Keys: f.meters[0].keys, Credential: f.meters[0].credential, Trust: f.authority.Trust(),
+			Keys: f.meters[0].keys, Credential: f.meters[0].credential, Trust: f.authority.GetTrust(),
 			Servers: []string{configuredAddress}, Store: new(store.Memory),
 			Network: client.Options{
 				Backoff: func(int, time.Duration, time.Duration) time.Duration { return 0 },

@@ -28,7 +28,7 @@ func TestKeyHolderThatRefusesNextTaskErasesItsSecrets(t *testing.T) {
 	t.Parallel()
 	getRecording(t).finished.resume(t, func(s *script) {
 		member := s.listMembers(99, 100)[0]
-		s.openRound(s.signTask(s.t, s.task.Policy.Sequence), s.round.ID.Number()+1)
+		s.openRound(s.signTask(s.t, s.task.Policy.Sequence), s.round.ID.GetNumber()+1)
 		s.bootMeters(member)
 		s.waitUntilIdle()
 		if s.checkRefusal(s.homes[member].Err, "different policy"); s.hasSecrets(member) {

@@ -71,7 +71,7 @@ func TestServerAsksToDecryptOneMeter(t *testing.T) {
 		attack{"with everyone's attestations", repeatTarget(1), "header sum"},
 		attack{"200 times", repeatTarget(lattice.MinGroupSize), "header sum"},
 		attack{"with everyone's attestations and counts", func(s *script) {
-			size := len(s.tally.HeaderSum) - s.session.Parameters.CountsSize()
+			size := len(s.tally.HeaderSum) - s.session.Parameters.GetCountsSize()
 			copy(s.tally.HeaderSum[:size], s.sumCiphertexts(s.ciphertexts[targetMeterID]).GetHeader())
 		}, "hash of the summed c1"})
 }
@@ -147,8 +147,8 @@ func (from *snapshot) checkNoise(t *testing.T, name string, samples []int32) {
 		squareSum += float64(sample) * float64(sample)
 	}
 	parameters, taskPolicy, sampleCount := from.session.Parameters, &from.task.Policy, float64(len(samples))
-	minHonestCount := float64(parameters.MinContributorCount() - taskPolicy.StolenKeyBound)
-	multiplier := math.Sqrt(squareSum/sampleCount*minHonestCount) / float64(parameters.ClipNorm())
+	minHonestCount := float64(parameters.GetMinContributorCount() - taskPolicy.StolenKeyBound)
+	multiplier := math.Sqrt(squareSum/sampleCount*minHonestCount) / float64(parameters.GetClipNorm())
 	if multiplier < taskPolicy.NoiseMultiplier*(1-6.5/math.Sqrt(2*sampleCount)) {
 		t.Errorf("noise on %s has a multiplier of %.3f, expected at least %.3f", name, multiplier, taskPolicy.NoiseMultiplier)
 	}
@@ -164,7 +164,7 @@ func TestCountsAreNoisedAndGated(t *testing.T) {
 			for _, upload := range recorded.finished.plaintexts {
 				noise := upload.noised.Counts[slot]
 				if upload.contribution.Slot == slot {
-					noise -= int32(recorded.finished.session.Parameters.ClipNorm())
+					noise -= int32(recorded.finished.session.Parameters.GetClipNorm())
 				}
 				samples = append(samples, noise)
 			}
@@ -188,7 +188,7 @@ func TestCountsAreNoisedAndGated(t *testing.T) {
 	t.Run("server inflates a count", func(t *testing.T) {
 		recorded.attested.runAttacks(t, probeEndorsement,
 			attack{"in the header sum", func(s *script) {
-				s.tally.HeaderSum[len(s.tally.HeaderSum)-s.session.Parameters.CountsSize()+2]++
+				s.tally.HeaderSum[len(s.tally.HeaderSum)-s.session.Parameters.GetCountsSize()+2]++
 			}, "has the counts"},
 			attack{"in an attestation", func(s *script) { s.tally.Attestations[0].Summary.CountSum[0]++ }, "is invalid"})
 	})
@@ -212,7 +212,7 @@ func TestNoiseDoesNotDependOnGroupSize(t *testing.T) {
 	})
 	t.Run("server drops uploads to remove noise", func(t *testing.T) {
 		probeAtMinimum := func(s *script) (bool, error) {
-			s.dropUploads(listHonestMeters()[s.session.Parameters.MinContributorCount():]...)
+			s.dropUploads(listHonestMeters()[s.session.Parameters.GetMinContributorCount():]...)
 			s.attestRanges()
 			return probeEndorsement(s)
 		}

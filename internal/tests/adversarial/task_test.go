@@ -237,7 +237,7 @@ func TestMeterDialsAddressOnlyWhileLeaseAllowsIt(t *testing.T) {
 		} {
 			task, err := s.authority.SignLease(&s.task, step.change)
 			requireNoError(s.t, err)
-			s.openRound(task, s.round.ID.Number()+1)
+			s.openRound(task, s.round.ID.GetNumber()+1)
 			s.announcement.Directory.Shards, dialed = [][]string{{addedAddress}}, nil
 			targetMeter, err := meter.New(config)
 			requireNoError(s.t, err)

@@ -145,9 +145,9 @@ func (c *Cluster) StartServer(member *localcluster.Server) {
 	go func() {
 		defer close(done)
 		if err := server.Run(ctx, member.Config, environment); err != nil && (c.options.ExpectsServerFailures || ctx.Err() != nil) {
-			c.t.Logf("server %s stopped: %v", member.Name(), err)
+			c.t.Logf("server %s stopped: %v", member.GetName(), err)
 		} else if err != nil {
-			c.t.Errorf("server %s failed: %v", member.Name(), err)
+			c.t.Errorf("server %s failed: %v", member.GetName(), err)
 			c.cancel()
 		}
 		_ = logFile.Close()
@@ -207,7 +207,7 @@ func (c *Cluster) WaitForVersion(ctx context.Context, minVersion protocol.RoundI
 func (c *Cluster) WaitForTask(ctx context.Context, sequence uint32) protocol.RoundID {
 	c.t.Helper()
 	version := c.WaitForVersion(ctx, protocol.NewRoundID(sequence, 0))
-	if version.Sequence() != sequence {
+	if version.GetSequence() != sequence {
 		c.t.Fatalf("the published version is %v, expected one of task %d", version, sequence)
 	}
 	return version

@@ -62,7 +62,7 @@ func (c *Cluster) enrollHomes() {
 		}
 		c.Homes = append(c.Homes, &Home{Config: meter.Config{
 			Keys:         keys,
-			Credential:   c.Authority.Enroll(meterID, keys.PublicKeys(), true),
+			Credential:   c.Authority.Enroll(meterID, keys.GetPublicKeys(), true),
 			Trust:        c.Trust,
 			Servers:      c.Layout.ListPublicAddresses(),
 			Store:        new(store.Memory),

@@ -157,7 +157,7 @@ func (r *heldRound) sendUpload(replicaIndex int) []byte {
 // checkResumedUpload sends half of the ciphertext, and the rest on another connection. It returns the receipt.
 func (r *heldRound) checkResumedUpload() []byte {
 	attempt, half := r.proveUpload(0), len(r.upload.Ciphertext)/2
-	conn, err := tls.Dial("tcp", r.getAddress(0), r.Trust.ClientTLS())
+	conn, err := tls.Dial("tcp", r.getAddress(0), r.Trust.NewClientTLS())
 	r.Check(err)
 	r.Check(writePartialRequest(conn, attempt.NewCiphertextRequest(0), half))
 	r.Check(conn.CloseWrite())
@@ -217,7 +217,7 @@ func (r *heldRound) checkResumedDownload() {
 	request, resumeCount := r.newRequest(protocol.RouteRoundKey, nil), 0
 	expected := r.sendValid(0, request)
 	session := client.New(client.Options{
-		TLS: r.Trust.ClientTLS(),
+		TLS: r.Trust.NewClientTLS(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := control.DialTCP(ctx, address)
 			return &shortConn{conn, 24 << 10}, err

@@ -21,7 +21,7 @@ import (
 
 // dialPeer opens a connection to member's peer listener, which the end of the test closes.
 func (s operatorShell) dialPeer(ctx context.Context, node *identity.Node, member *localcluster.Server) (net.Conn, error) {
-	conn, err := (&tls.Dialer{Config: node.PeerClientTLS()}).DialContext(ctx, "tcp", member.PeerListenAddress)
+	conn, err := (&tls.Dialer{Config: node.NewPeerClientTLS()}).DialContext(ctx, "tcp", member.PeerListenAddress)
 	if err == nil {
 		s.t.Cleanup(func() { _ = conn.Close() })
 	}
@@ -50,7 +50,7 @@ func TestExpiredCertificateLosesOpenConnections(t *testing.T) {
 	ctx, coordinator, validity := s.NewContext(), s.Layout.Groups[0], 2*time.Second
 	operator, err := identity.ParseNode(s.readFile(s.Layout.Directory, localcluster.OperatorFileName), s.Trust)
 	s.Check(err)
-	config, startTime := operator.PeerClientTLS(), time.Now()
+	config, startTime := operator.NewPeerClientTLS(), time.Now()
 	config.Time = func() time.Time { return startTime } // this client can still ask the expired replica
 	client := control.NewClient(config, control.DialTCP)
 	defer client.Close()

@@ -93,7 +93,7 @@ func (s operatorShell) waitForPage(member *localcluster.Server, path string, exp
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		if err == nil && (response.StatusCode != expectedCode || !strings.Contains(string(body), expectedText)) {
-			return fmt.Errorf("%s of %s has status %d, expected %d with %q:\n%s", path, member.Name(), response.StatusCode, expectedCode, expectedText, body)
+			return fmt.Errorf("%s of %s has status %d, expected %d with %q:\n%s", path, member.GetName(), response.StatusCode, expectedCode, expectedText, body)
 		}
 		return err
 	}))

@@ -115,7 +115,7 @@ func (c *diskCluster) checkMajorityFailure() {
 	}
 
 	for _, member := range c.Layout.Groups[1] {
-		c.waitUntil(member.Name()+" to delete the round's ciphertexts", func() bool {
+		c.waitUntil(member.GetName()+" to delete the round's ciphertexts", func() bool {
 			status, err := c.Client.NewGroup(member.PeerListenAddress).GetReplicaStatus(c.ctx)
 			return err == nil && status.Round > round && measureDirectory(member.DataDirectory) < ciphertextVolume.Load()/2
 		})
@@ -143,7 +143,7 @@ func (c *diskCluster) findLeader(groupIndex int) (leader *localcluster.Server) {
 // restartAfterStop requires that each server stops by itself, and starts it again.
 func (c *diskCluster) restartAfterStop(members ...*localcluster.Server) {
 	for _, member := range members {
-		c.waitUntil(member.Name()+" to stop", func() bool {
+		c.waitUntil(member.GetName()+" to stop", func() bool {
 			_, err := c.Client.NewGroup(member.PeerListenAddress).GetReplicaStatus(c.ctx)
 			return errors.Is(err, syscall.ECONNREFUSED)
 		})

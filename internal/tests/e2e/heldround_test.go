@@ -55,7 +55,7 @@ func startHeldRound(t *testing.T, cluster *clustertest.Cluster) *heldRound {
 		}
 	}
 	var err error
-	r.round, err = protocol.NewRound(r.OpenRound(r.ctx), r.Task, r.Trust.Key())
+	r.round, err = protocol.NewRound(r.OpenRound(r.ctx), r.Task, r.Trust.GetKey())
 	r.Check(err)
 	r.wait = r.StartHomes(r.ctx)
 	r.Check(wire.Unmarshal((<-r.held).Body[0], &r.checkIn))
@@ -150,7 +150,7 @@ func (r *heldRound) proveUpload(replicaIndex int) *uploadtest.Attempt {
 
 // sendRequest returns one replica's final answer.
 func (r *heldRound) sendRequest(replicaIndex int, request client.Request) ([]byte, error) {
-	session := client.New(client.Options{TLS: r.Trust.ClientTLS()}).NewSession([]string{r.getAddress(replicaIndex)})
+	session := client.New(client.Options{TLS: r.Trust.NewClientTLS()}).NewSession([]string{r.getAddress(replicaIndex)})
 	defer session.Close()
 	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 	defer cancel()

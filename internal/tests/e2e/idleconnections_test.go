@@ -105,5 +105,5 @@ func TestIdleConnectionsLeaveDescriptorsAndAdmitPeers(t *testing.T) {
 func loadPeerTLS(c *diskCluster, member *localcluster.Server) *tls.Config {
 	node, err := identity.LoadNode(member.CertificateFile, c.Trust)
 	c.Check(err)
-	return node.PeerClientTLS()
+	return node.NewPeerClientTLS()
 }

@@ -49,7 +49,7 @@ func TestFollowerThatFallsBehindEndsItsHeldRequests(t *testing.T) {
 			shard := c.Layout.Groups[1]
 			member := shard[(slices.Index(shard, c.findLeader(1))+1)%len(shard)]
 
-			session, result := client.New(client.Options{TLS: c.Trust.ClientTLS()}).NewSession([]string{member.PublicListenAddress}), make(chan error)
+			session, result := client.New(client.Options{TLS: c.Trust.NewClientTLS()}).NewSession([]string{member.PublicListenAddress}), make(chan error)
 			defer session.Close()
 			go func() {
 				_, err := session.Try(c.ctx, client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{int64(math.MaxInt64), 0}, Wait: protocol.MaxWait})

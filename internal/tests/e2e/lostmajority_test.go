@@ -262,7 +262,7 @@ func (c *processCluster) commitBatch(uploadCount int) {
 		c.Check(control.Retry(c.ctx, func() error {
 			status, err := c.Client.NewGroup(member.GetSelf().PeerAddress).GetReplicaStatus(c.ctx)
 			if err == nil && status.ReceiptCount < uploadCount {
-				err = fmt.Errorf("%s has %d uploads, expected %d", member.Name(), status.ReceiptCount, uploadCount)
+				err = fmt.Errorf("%s has %d uploads, expected %d", member.GetName(), status.ReceiptCount, uploadCount)
 			}
 			return err
 		}))

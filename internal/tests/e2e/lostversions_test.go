@@ -55,7 +55,7 @@ func TestLossOfBothMajoritiesReusesNoVersion(t *testing.T) {
 
 func expectVersionAfter(t *testing.T, version protocol.RoundID, task *policy.Task, lossTime time.Time) {
 	t.Helper()
-	if versionTime := task.Policy.GetRoundTime(version.Number()); !versionTime.After(lossTime) {
+	if versionTime := task.Policy.GetRoundTime(version.GetNumber()); !versionTime.After(lossTime) {
 		t.Errorf("version %v has the time %v, so it may have been published before the loss at %v", version, versionTime, lossTime)
 	}
 }

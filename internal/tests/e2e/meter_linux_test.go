@@ -39,7 +39,7 @@ func enrollGateway(t *testing.T, programPath string, issuer *authority.Authority
 	g := &gateway{t: t, programPath: programPath, directory: t.TempDir()}
 	keys, err := daemon.Initialize(g.getPath("meter-state"), meterID)
 	g.checkError(err)
-	g.writeFile("trust.pem", issuer.TrustPEM())
+	g.writeFile("trust.pem", issuer.GetTrustPEM())
 	g.writeFile("credentials.csv", authority.FormatCredentials([]identity.Credential{issuer.Enroll(meterID, keys, false)}))
 	return g
 }

@@ -24,7 +24,7 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 	issuer := cluster.Authority
 	nodeFile, err := issuer.IssueServer("probe")
 	cluster.Check(err)
-	node, err := identity.ParseNode(nodeFile, issuer.Trust())
+	node, err := identity.ParseNode(nodeFile, issuer.GetTrust())
 	cluster.Check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	cluster.Check(err)
@@ -54,7 +54,7 @@ func startProbingServer(t *testing.T, cluster *clustertest.Cluster, onRequest fu
 		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = writer.Write(body)
 	})}
-	go func() { _ = server.Serve(tls.NewListener(listener, node.PublicTLS())) }()
+	go func() { _ = server.Serve(tls.NewListener(listener, node.NewPublicTLS())) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return addresses
 }

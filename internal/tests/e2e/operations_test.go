@@ -98,7 +98,7 @@ func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clusterte
 	if home.Participate(ctx); home.Err != nil || home.Result.Outcome != meter.OutcomeRevoked {
 		s.t.Errorf("the revoked meter has outcome %q and error %v, expected %q", home.Result.Outcome, home.Err, meter.OutcomeRevoked)
 	}
-	round, err := protocol.NewRound(id, task, s.Trust.Key())
+	round, err := protocol.NewRound(id, task, s.Trust.GetKey())
 	s.Check(err)
 	checkIn := protocol.CheckIn{Credential: home.Config.Credential, Signature: home.Config.Keys.Signer.Sign(round.HashCheckIn(wire.Digest{}))}
 	shards := s.Layout.Groups[1:]
@@ -106,7 +106,7 @@ func (s operatorShell) expectRevokedCheckIn(ctx context.Context, home *clusterte
 	for _, member := range shards[protocol.AssignPartition(checkIn.Credential.MeterID, len(shards))] {
 		addresses = append(addresses, member.PublicListenAddress)
 	}
-	session := client.New(client.Options{TLS: s.Trust.ClientTLS()}).NewSession(addresses)
+	session := client.New(client.Options{TLS: s.Trust.NewClientTLS()}).NewSession(addresses)
 	defer session.Close()
 	_, err = session.Send(ctx, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{id}, Body: [][]byte{wire.Marshal(&checkIn)}})
 	if protocol.GetCode(err) != protocol.Unauthorized || !strings.Contains(err.Error(), "revoked") {
@@ -165,10 +165,10 @@ func (s operatorShell) checkReceiptVerification(receipt protocol.Receipt) {
 	// A breached server can sign a receipt, but cannot add it to the endorsed set.
 	node, err := identity.LoadNode(s.Layout.Groups[1][0].CertificateFile, s.Trust)
 	s.Check(err)
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
+	receipt.Signature = node.GetReceiptSigner().Sign(receipt.ComputeDigest())
 	s.expectFailure(formatCommand(), "servers signed it", "inclusion is not proved", "ended without this upload")
 	receipt.Round = s.getReport().Round
-	receipt.Signature = node.ReceiptSigner().Sign(receipt.ComputeDigest())
+	receipt.Signature = node.GetReceiptSigner().Sign(receipt.ComputeDigest())
 	s.expectFailure(formatCommand(), "has not ended")
 	s.expectFailure("receipt verify "+s.writeFile([]byte("meter 17")), "not a receipt file")
 }
@@ -242,7 +242,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	if after.Outcome != control.Published || after.Round <= before.Round {
 		t.Errorf("summary is %+v, expected a published round after %v", after, before.Round)
 	}
-	expectedRho := 2 * s.Task.Policy.ParticipationCost()
+	expectedRho := 2 * s.Task.Policy.ComputeParticipationCost()
 	for index, home := range s.Homes {
 		device, err := meter.New(home.Config)
 		s.Check(err)
@@ -335,7 +335,7 @@ func TestOperatorRoutesRequireOperatorCertificate(t *testing.T) {
 	ctx, target, round := s.NewContext(), s.Layout.Groups[0][0], s.getReport().Round
 	node, err := identity.LoadNode(target.CertificateFile, s.Trust)
 	s.Check(err)
-	asServer, anonymous := control.NewClient(node.PeerClientTLS(), control.DialTCP), control.NewClient(s.Trust.ClientTLS(), control.DialTCP)
+	asServer, anonymous := control.NewClient(node.NewPeerClientTLS(), control.DialTCP), control.NewClient(s.Trust.NewClientTLS(), control.DialTCP)
 	defer asServer.Close()
 	defer anonymous.Close()
 

@@ -114,7 +114,7 @@ func TestRollingRestartOfTheCoordinatorReplacesNoRound(t *testing.T) {
 			})
 		})
 		if c.Check(err); status.Round != round || status.MayHaveForgottenSteps {
-			t.Fatalf("the round is %v and MayHaveForgottenSteps is %t after the restart of %s, expected %v and false", status.Round, status.MayHaveForgottenSteps, member.Name(), round)
+			t.Fatalf("the round is %v and MayHaveForgottenSteps is %t after the restart of %s, expected %v and false", status.Round, status.MayHaveForgottenSteps, member.GetName(), round)
 		}
 	}
 }

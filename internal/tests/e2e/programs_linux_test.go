@@ -46,7 +46,7 @@ func TestCommandsOfTheUnitsRunAServerAndAMeter(t *testing.T) {
 	if err != nil || !strings.Contains(string(request), fmt.Sprint(keys.SigningKey)) {
 		t.Fatalf("the enrollment request is %q with error %v, expected the stored signing key", request, err)
 	}
-	g.writeFile("trust.pem", cluster.Authority.TrustPEM())
+	g.writeFile("trust.pem", cluster.Authority.GetTrustPEM())
 	g.writeFile("credentials.csv", authority.FormatCredentials([]identity.Credential{cluster.Authority.Enroll(gatewayMeterID, keys, false)}))
 	g.writeReadings(30*24, time.Hour)
 	words = readUnitCommand(cluster, "blindcohort-meter.service", "ExecStart=(.*)", replacer)

@@ -91,13 +91,13 @@ func (r *recoveryShell) runLine(line string) string {
 // expectRefusal checks that every member answers the holder of node with a TLS alert.
 func (r *recoveryShell) expectRefusal(ctx context.Context, node *identity.Node, members []*localcluster.Server) {
 	r.t.Helper()
-	client := control.NewClient(node.PeerClientTLS(), control.DialTCP)
+	client := control.NewClient(node.NewPeerClientTLS(), control.DialTCP)
 	defer client.Close()
 	for _, member := range members {
 		r.Check(control.Retry(ctx, func() error {
 			_, err := client.NewGroup(member.PeerListenAddress).GetReplicaStatus(ctx)
 			if err == nil {
-				r.t.Errorf("%s has answered %s", member.Name(), node.GetName())
+				r.t.Errorf("%s has answered %s", member.GetName(), node.GetName())
 			} else if strings.Contains(err.Error(), "bad certificate") {
 				return nil
 			}
@@ -193,13 +193,13 @@ func TestRecoveryFromBreach(t *testing.T) {
 	}
 	restarted, err := meter.New(home.Config)
 	r.Check(err)
-	if spent, expected := restarted.GetLedger().SpentRho, 2*r.Task.Policy.ParticipationCost(); spent != expected {
+	if spent, expected := restarted.GetLedger().SpentRho, 2*r.Task.Policy.ComputeParticipationCost(); spent != expected {
 		t.Errorf("the home has spent %v, expected %v for both rounds", spent, expected)
 	}
 
 	verify := "receipt verify --trust " + filepath.Join(r.directory, "old-trust.pem") + " "
 	forged := *home.Result.Receipt
-	forged.Signature = stolenServer.ReceiptSigner().Sign(forged.ComputeDigest())
+	forged.Signature = stolenServer.GetReceiptSigner().Sign(forged.ComputeDigest())
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(&firstReceipt)), "it is among the 400")
 	r.expectSuccess(verify+r.writeFile(protocol.MarshalReceiptFile(home.Result.Receipt)), "it is among the 400")
 	r.expectFailure(verify+r.writeFile(protocol.MarshalReceiptFile(&forged)), "signature is invalid")

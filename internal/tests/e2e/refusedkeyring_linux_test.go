@@ -45,7 +45,7 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 	r.runLine("blindcohort plan --fleet-size 600 --online-count 600 --slot-count 1 --output one.toml && " +
 		"blindcohort plan --fleet-size 2000 --online-count 2000 --slot-count 2 --output two.toml && cp -R authority copy && " +
 		"blindcohort authority task one.toml --reset-privacy-budget && blindcohort operator task authority/task.bin --discard-models --cluster cluster")
-	_, err := r.WaitForStatus(r.NewContext(), func(status *control.Status) bool { return status.Round.Sequence() == 2 })
+	_, err := r.WaitForStatus(r.NewContext(), func(status *control.Status) bool { return status.Round.GetSequence() == 2 })
 	r.Check(err)
 	r.runLine("for command in 'task one.toml --raise-privacy-budget' 'task one.toml' 'revoke-certificate a'; do blindcohort authority $command -d copy || exit; done && " +
 		"blindcohort operator backup models.backup --cluster cluster && blindcohort authority revoke-certificate b && " +

@@ -52,7 +52,7 @@ func startReleasedCluster(t *testing.T, release releasedtest.Release) *releasedC
 	for _, member := range layout.ListServers() {
 		servers.Go(func() {
 			if err := server.Run(t.Context(), member.Config, environment); err != nil {
-				t.Errorf("server %s stopped: %v", member.Name(), err)
+				t.Errorf("server %s stopped: %v", member.GetName(), err)
 			}
 		})
 	}
@@ -86,7 +86,7 @@ func (c *releasedCluster) fetchMessage(ctx context.Context, t *testing.T, groupI
 	for _, member := range c.Groups[groupIndex] {
 		addresses = append(addresses, member.GetSelf().PublicAddress)
 	}
-	session := client.New(client.Options{TLS: c.release.LoadTrust(t).ClientTLS(), Dial: c.dialAddress}).NewSession(addresses)
+	session := client.New(client.Options{TLS: c.release.LoadTrust(t).NewClientTLS(), Dial: c.dialAddress}).NewSession(addresses)
 	defer session.Close()
 	request.MaxResponseSize = 1 << 20
 	releasedtest.Check(t, session.Fetch(ctx, request, message))
@@ -100,7 +100,7 @@ func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
 		cluster, trust := startReleasedCluster(t, release), release.LoadTrust(t)
 		operator, err := identity.LoadNode(filepath.Join(cluster.Directory, localcluster.OperatorFileName), trust)
 		releasedtest.Check(t, err)
-		peers := control.NewClient(operator.PeerClientTLS(), cluster.dialAddress)
+		peers := control.NewClient(operator.NewPeerClientTLS(), cluster.dialAddress)
 		defer peers.Close()
 		coordinator := peers.NewGroup(localcluster.ListPeerAddresses(cluster.Groups[0])...)
 
@@ -129,8 +129,8 @@ func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
 		)
 		cluster.fetchMessage(ctx, t, 0, client.Request{Route: protocol.RouteEvidence, Arguments: []any{receipt.Round}}, &evidence)
 		cluster.fetchMessage(ctx, t, 2, client.Request{Route: protocol.RouteInclusion, Body: [][]byte{wire.Marshal(receipt)}}, &proof)
-		releasedtest.Check(t, evidence.Task.Verify(trust.Key()))
-		round, err := protocol.NewRound(receipt.Round, &evidence.Task, trust.Key())
+		releasedtest.Check(t, evidence.Task.Verify(trust.GetKey()))
+		round, err := protocol.NewRound(receipt.Round, &evidence.Task, trust.GetKey())
 		releasedtest.Check(t, err)
 		releasedtest.Check(t, round.VerifyInclusion(receipt, &evidence, &proof))
 	})

@@ -61,7 +61,7 @@ func TestKnownIssueRotationDuringUploadsChargesWithoutAReceipt(t *testing.T) {
 	_, err = restarted.ResolveUpload(ctx)
 	r.Check(err)
 	ledger := restarted.GetLedger()
-	if outcome, cost := ledger.GetLastResult().Outcome, r.Task.Policy.ParticipationCost(); outcome != meter.OutcomeNotReceived || ledger.SpentRho != cost {
+	if outcome, cost := ledger.GetLastResult().Outcome, r.Task.Policy.ComputeParticipationCost(); outcome != meter.OutcomeNotReceived || ledger.SpentRho != cost {
 		t.Errorf("the outcome is %q and SpentRho is %v, expected %q and %v", outcome, ledger.SpentRho, meter.OutcomeNotReceived, cost)
 	}
 }

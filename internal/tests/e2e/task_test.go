@@ -69,7 +69,7 @@ func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {
 	s.expectSuccess("status", "Warning", "the task expires at", "`blindcohort authority lease`")
 	s.expectSuccess("operator task " + signLease(30*24*time.Hour))
 	waitFor("meters to check in")
-	if report := s.getReport(); report.Round.Sequence() != 1 || report.Step != 1 || len(report.Warnings) > 0 {
+	if report := s.getReport(); report.Round.GetSequence() != 1 || report.Step != 1 || len(report.Warnings) > 0 {
 		t.Errorf("round %v has step %d and warnings %q, expected task 1, step 1 and none", report.Round, report.Step, report.Warnings)
 	}
 }
@@ -77,7 +77,7 @@ func TestLeaseDecidesWhetherRoundsOpen(t *testing.T) {
 func TestOlderRequestIsToldToUpgrade(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	transport := &http.Transport{TLSClientConfig: s.Trust.ClientTLS()}
+	transport := &http.Transport{TLSClientConfig: s.Trust.NewClientTLS()}
 	defer transport.CloseIdleConnections()
 	for path, method := range map[string]string{
 		"/v1/announcement/1/0": http.MethodGet, "/v1/rounds/1/records": http.MethodPost,

@@ -67,7 +67,7 @@ func checkTypeScriptRounds(t *testing.T, editRequest func(*policy.Request)) {
 		request.MinRosterSize++
 		request.MinUploadFraction = 1
 		editRequest(request)
-		dimension = request.Recipe.Dimension()
+		dimension = request.Recipe.GetDimension()
 	}})
 	ctx := cluster.NewContext()
 	client := enrollTypeScriptClient(ctx, t, cluster, slices.Repeat([]float32{0.5}, dimension))
@@ -115,7 +115,7 @@ func enrollTypeScriptClient(ctx context.Context, t *testing.T, cluster *clustert
 	updateFile, err := json.Marshal(map[string]any{"slot": 0, "values": update})
 	cluster.Check(err)
 	cluster.Check(os.WriteFile(updatePath, updateFile, 0o600))
-	cluster.Check(os.WriteFile(trustPath, cluster.Authority.TrustPEM(), 0o600))
+	cluster.Check(os.WriteFile(trustPath, cluster.Authority.GetTrustPEM(), 0o600))
 	c.flags = []string{
 		"--state", stateDirectory, "--trust", trustPath, "--credential", string(credential), "--update", updatePath,
 	}

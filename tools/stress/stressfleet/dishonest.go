@@ -87,7 +87,7 @@ func (m *simulatedMeter) sendDishonestly(ctx context.Context, request *client.Re
 	if request.Route == protocol.RouteCommittee {
 		response, err := send(ctx, request)
 		if committee := new(protocol.Committee); err == nil && wire.Unmarshal(response.Body, committee) == nil {
-			round, err := protocol.NewRound(request.Arguments[0].(protocol.RoundID), m.task.Load(), m.trust.Key())
+			round, err := protocol.NewRound(request.Arguments[0].(protocol.RoundID), m.task.Load(), m.trust.GetKey())
 			requireSuccess(err)
 			session, err := round.NewCommitteeContext(committee)
 			requireSuccess(err)

@@ -88,7 +88,7 @@ func pollResults(ctx context.Context, peer control.Group, seen *sync.Map, writer
 			summary := status.History[index]
 			task, hasTask := tasks.Load(summary.Round)
 			if !hasTask {
-				task, hasTask = tasks.Load(summary.Round.Sequence())
+				task, hasTask = tasks.Load(summary.Round.GetSequence())
 			}
 			key := fmt.Sprint(summary.Round, summary.Outcome, summary.ReceiptCount, summary.Slots)
 			if _, isKnown := seen.Load(key); isKnown || !hasTask {
@@ -145,7 +145,7 @@ func main() {
 		driver, err := history.Create(*historyDirectory, history.DriverPart)
 		requireSuccess(err)
 		defer func() { requireSuccess(driver.Close()) }()
-		driver.Write(history.Record{Run: &history.Run{TrustPEM: string(issuer.TrustPEM()), LoadPartCount: *partCount, IsExternalCluster: true}})
+		driver.Write(history.Record{Run: &history.Run{TrustPEM: string(issuer.GetTrustPEM()), LoadPartCount: *partCount, IsExternalCluster: true}})
 		for address := range strings.SplitSeq(*peerAddresses, ",") {
 			running.Go(func() { pollResults(ctx, operator.Client.NewGroup(address), seen, driver) })
 		}
@@ -157,7 +157,7 @@ func main() {
 			if int(nextID)%*partCount != *partIndex {
 				continue
 			}
-			m := &simulatedMeter{id: nextID, slot: slot, behavior: behavior, trust: issuer.Trust(), writer: load,
+			m := &simulatedMeter{id: nextID, slot: slot, behavior: behavior, trust: issuer.GetTrust(), writer: load,
 				keys: identity.NewMeterKeys(sha256.Sum256(fmt.Append(nil, *seed, " ", nextID)))}
 			running.Go(func() { m.runRounds(ctx, issuer, layout.ListPublicAddresses(), cache) })
 		}

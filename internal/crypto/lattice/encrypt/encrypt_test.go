@@ -30,12 +30,12 @@ func TestAddNoiseNoisesEverySlotAndAddsToOne(t *testing.T) {
 			for index, value := range append(noised.Values[slot], noised.Counts[slot]) {
 				noise := float64(value)
 				if slot == ownSlot && index == dimension {
-					noise -= float64(p.ClipNorm())
+					noise -= float64(p.GetClipNorm())
 				} else if slot == ownSlot {
 					noise -= float64(contribution.Values[index])
 				}
-				sums[slot][index] += noise / p.NoiseSigma()
-				squares[slot][index] += math.Pow(noise/p.NoiseSigma(), 2)
+				sums[slot][index] += noise / p.GetNoiseSigma()
+				squares[slot][index] += math.Pow(noise/p.GetNoiseSigma(), 2)
 			}
 		}
 	}
@@ -166,7 +166,7 @@ func TestFullRosterInOneSlotAtClipBoundIsExact(t *testing.T) {
 	}
 	p := latticetest.Derive(t, latticetest.NewSpec(1, dimension, rosterSize))
 	committee := latticetest.NewCommittee(t, p)
-	bound := int32(p.CoordinateBound())
+	bound := int32(p.GetCoordinateBound())
 	values := append(slices.Repeat([]int32{bound, -bound}, 8), make([]int32, dimension-16)...) // the norm is ClipNorm
 
 	var partialSums [goroutineCount]partialSum
@@ -201,9 +201,9 @@ func FuzzParsePublicKey(f *testing.F) {
 	f.Add([]byte{1}, false)
 	f.Fuzz(func(t *testing.T, data []byte, isRepeated bool) {
 		if isRepeated && len(data) > 0 {
-			data = slices.Repeat(data, p.PublicKeySize()/len(data)+1)[:p.PublicKeySize()]
+			data = slices.Repeat(data, p.GetPublicKeySize()/len(data)+1)[:p.GetPublicKeySize()]
 		}
-		if _, err := encrypt.ParsePublicKey(p, data); (err == nil) != (len(data) == p.PublicKeySize() && data[0] == 1) {
+		if _, err := encrypt.ParsePublicKey(p, data); (err == nil) != (len(data) == p.GetPublicKeySize() && data[0] == 1) {
 			t.Fatalf("%d bytes: error is %v", len(data), err)
 		}
 	})

@@ -51,5 +51,5 @@ func ExpandShare(p *lattice.Parameters, memberIndex int, compact []byte) []byte 
 	witness := header.NewResidues(scheme.Deal.WitnessFormat.GetLength())
 	defer witness.Erase()
 	seed.expandWitness(scheme, witness)
-	return append(dealproof.AppendWitness(&scheme.Deal, make([]byte, 0, p.DealShareSize()), witness), compact[len(seed):]...)
+	return append(dealproof.AppendWitness(&scheme.Deal, make([]byte, 0, p.GetDealShareSize()), witness), compact[len(seed):]...)
 }

@@ -71,8 +71,8 @@ func TestEveryMemberAcceptsAnHonestDeal(t *testing.T) {
 			memberIndex := (step + 70) % lattice.CommitteeSize // the order of the calls has no effect
 			share := deal.EncodeShare(memberIndex)
 			requireNoError(t, p.VerifyDealShare(testContext, deal.Piece, deal.Commitment, memberIndex, share))
-			if len(share) != p.DealShareSize() || len(deal.Commitment) != p.DealCommitmentSize() {
-				t.Fatalf("share has %d bytes and commitment %d, expected %d and %d", len(share), len(deal.Commitment), p.DealShareSize(), p.DealCommitmentSize())
+			if len(share) != p.GetDealShareSize() || len(deal.Commitment) != p.GetDealCommitmentSize() {
+				t.Fatalf("share has %d bytes and commitment %d, expected %d and %d", len(share), len(deal.Commitment), p.GetDealShareSize(), p.GetDealCommitmentSize())
 			}
 		}
 		// Entries within the projections' range have a norm below 7.7 limits, whose square must not wrap.
@@ -84,14 +84,14 @@ func TestEveryMemberAcceptsAnHonestDeal(t *testing.T) {
 		if limit, sigma := scheme.Deal.ProjectionSets[1].Limit, scheme.Deal.FloodingParts[1].Sigma; float64(2*limit) > sigma {
 			t.Errorf("low digits are bounded by %d, expected at most the flooding sigma %g", 2*limit, sigma)
 		}
-		t.Logf("q has %d bits, a share %d bytes and the commitment %d", scheme.ModulusBits, p.DealShareSize(), p.DealCommitmentSize())
+		t.Logf("q has %d bits, a share %d bytes and the commitment %d", scheme.ModulusBits, p.GetDealShareSize(), p.GetDealCommitmentSize())
 	}
 }
 
 func TestCompactSharesExpandToTheShares(t *testing.T) {
 	p := deriveParameters(t, referenceSpec)
 	deal := newHonestDeal(t, p, Seed{1})
-	t.Logf("a share has %d bytes, and a seeded one %d", p.DealShareSize(), p.CompactShareSize(0))
+	t.Logf("a share has %d bytes, and a seeded one %d", p.GetDealShareSize(), p.CompactShareSize(0))
 	prefixes := map[Seed]bool{}
 	for memberIndex := range lattice.CommitteeSize {
 		compact := bytes.Clone(deal.EncodeCompactShare(memberIndex))

@@ -125,7 +125,7 @@ func TestSecretsBeyondABoundAreRefused(t *testing.T) {
 func TestSquaredNormBoundsAreExact(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallSpec())
-	spec := f.Parameters.Spec()
+	spec := f.Parameters.GetSpec()
 	wholeLength := spec.Dimension / 512 * 512
 	for name, c := range map[string]struct {
 		bound     float64
@@ -173,7 +173,7 @@ func listBits(width int) (positions []int) {
 func TestFalseEquationsAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallSpec())
-	p, scheme, spec := f.Parameters, f.Parameters.GetHeaderScheme(), f.Parameters.Spec()
+	p, scheme, spec := f.Parameters, f.Parameters.GetHeaderScheme(), f.Parameters.GetSpec()
 	honest, other := f.Encrypt(t, 0), f.Encrypt(t, 0)
 	edits := map[string]func(*upload){
 		"ciphertext of another meter": func(u *upload) { u.Ciphertext = other.Ciphertext },

@@ -13,8 +13,8 @@ func ComputeLowerTail(bound, trialCount int, probability float64) float64 {
 	return min(1, sum)
 }
 
-// AtLeast returns P(X >= bound).
-func AtLeast(bound, trialCount int, probability float64) float64 {
+// ComputeUpperTail returns P(X >= bound).
+func ComputeUpperTail(bound, trialCount int, probability float64) float64 {
 	if float64(bound) <= float64(trialCount)*probability {
 		return 1 - ComputeLowerTail(bound, trialCount, probability)
 	}

@@ -33,7 +33,7 @@ func TestTailsMatchConvolution(t *testing.T) {
 				}
 				for name, pair := range map[string][2]float64{
 					"Below":   {ComputeLowerTail(bound, trialCount, probability), below},
-					"AtLeast": {AtLeast(bound, trialCount, probability), atLeast},
+					"AtLeast": {ComputeUpperTail(bound, trialCount, probability), atLeast},
 				} {
 					if actual, expected := pair[0], pair[1]; !(math.Abs(actual-expected) <= 1e-9*expected+1e-300) {
 						t.Errorf("%s(%d, %d, %g) = %g, expected %g", name, bound, trialCount, probability, actual, expected)

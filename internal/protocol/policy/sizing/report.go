@@ -86,7 +86,7 @@ type Traffic struct {
 
 func newReport(request *Request, p policy.Policy) (*Report, error) {
 	rosterSize := min(request.RoundSize, p.MaxRosterSize)
-	parameters, err := lattice.Derive(p.LatticeSpec(rosterSize))
+	parameters, err := lattice.Derive(p.GetLatticeSpec(rosterSize))
 	if err != nil {
 		return nil, fmt.Errorf("encryption parameters for a roster of %d: %w", rosterSize, err)
 	}
@@ -128,9 +128,9 @@ func newReport(request *Request, p policy.Policy) (*Report, error) {
 func estimateNoise(parameters *lattice.Parameters, rosterSize int) Noise {
 	threshold := parameters.ReleaseThreshold(rosterSize)
 	return Noise{
-		ClipNorm:          parameters.ClipNorm(),
-		MeterSigma:        parameters.NoiseSigma(),
-		TotalSigma:        parameters.NoiseSigma() * math.Sqrt(float64(rosterSize)) / float64(parameters.ClipNorm()),
+		ClipNorm:          parameters.GetClipNorm(),
+		MeterSigma:        parameters.GetNoiseSigma(),
+		TotalSigma:        parameters.GetNoiseSigma() * math.Sqrt(float64(rosterSize)) / float64(parameters.GetClipNorm()),
 		ReleaseThreshold:  threshold,
 		ReliableGroupSize: int(math.Ceil(2*threshold - lattice.MinGroupSize)),
 	}
@@ -138,22 +138,22 @@ func estimateNoise(parameters *lattice.Parameters, rosterSize int) Noise {
 
 func estimateCommittee(p *policy.Policy, eligibleFraction, dropoutFraction float64) Committee {
 	return Committee{
-		CaptureProbability:              p.CaptureProbability(),
-		TicketShortfallProbability:      p.TicketShortfallProbability(p.MinRosterSize, eligibleFraction),
+		CaptureProbability:              p.ComputeCaptureProbability(),
+		TicketShortfallProbability:      p.ComputeTicketShortfallProbability(p.MinRosterSize, eligibleFraction),
 		DropoutFraction:                 dropoutFraction,
-		QuorumLossProbability:           policy.QuorumLossProbability(dropoutFraction),
-		SevereQuorumLossProbability:     policy.QuorumLossProbability(SevereDropoutFraction),
-		AttestationShortfallProbability: p.AttestationShortfallProbability(p.MinRosterSize, eligibleFraction, dropoutFraction),
+		QuorumLossProbability:           policy.ComputeQuorumLossProbability(dropoutFraction),
+		SevereQuorumLossProbability:     policy.ComputeQuorumLossProbability(SevereDropoutFraction),
+		AttestationShortfallProbability: p.ComputeAttestationShortfallProbability(p.MinRosterSize, eligibleFraction, dropoutFraction),
 	}
 }
 
 func estimateTraffic(p *policy.Policy, parameters *lattice.Parameters, proof validity.Sizes) Traffic {
 	traffic := Traffic{
-		Ciphertext:  parameters.CiphertextSize(),
+		Ciphertext:  parameters.GetCiphertextSize(),
 		Proof:       proof.ProofSize,
-		PublicKey:   parameters.PublicKeySize() + counts.GetPublicKeySize(p.Recipe.SlotCount),
+		PublicKey:   parameters.GetPublicKeySize() + counts.GetPublicKeySize(p.Recipe.SlotCount),
 		Certificate: certificateBytes,
-		Models:      weights.EncodedSize(p.Recipe),
+		Models:      weights.ComputeEncodedSize(p.Recipe),
 		Overhead:    overheadBytes,
 	}
 	traffic.Total = traffic.Ciphertext + traffic.Proof + traffic.PublicKey + traffic.Certificate + traffic.Models + traffic.Overhead

@@ -1,5 +1,5 @@
 // Package sizing turns fleet figures into a policy and estimates what running it costs and risks.
-// Start with [Size]. The estimates assume that each round's online meters are an independent, uniform
+// Start with [SizePolicy]. The estimates assume that each round's online meters are an independent, uniform
 // sample of the fleet.
 package sizing
 
@@ -15,7 +15,7 @@ import (
 	"blindcohort/internal/protocol/policy/binomial"
 )
 
-// The values that [Size] uses for a zero field of [Request].
+// The values that [SizePolicy] uses for a zero field of [Request].
 const (
 	DefaultSlotCount = 8
 	// DefaultUploadWindow is the default schedule's window, which excludes outages.
@@ -55,9 +55,9 @@ type Request struct {
 	Policy policy.Request
 }
 
-// Size returns a valid policy with its estimates, or an error that explains why the request is
+// SizePolicy returns a valid policy with its estimates, or an error that explains why the request is
 // unsafe or cannot train, and what to change.
-func Size(request Request) (*Report, error) {
+func SizePolicy(request Request) (*Report, error) {
 	request.SlotCount = cmp.Or(request.SlotCount, DefaultSlotCount)
 	request.UploadWindow = cmp.Or(request.UploadWindow, DefaultUploadWindow)
 	request.Policy.MaxParticipations = cmp.Or(request.Policy.MaxParticipations, policy.DefaultMaxParticipations+request.Policy.ProfileYears)
@@ -155,7 +155,7 @@ func (r *Request) getFleet() policy.Population {
 // fast enough links and have not used up their participations.
 func (r *Request) estimateLastRosterSize() int {
 	onlineFraction := float64(r.RoundSize) / float64(r.FleetSize)
-	spentFraction := binomial.AtLeast(r.countTrainingUploads(), r.RoundCount-1, onlineFraction)
+	spentFraction := binomial.ComputeUpperTail(r.countTrainingUploads(), r.RoundCount-1, onlineFraction)
 	if rosterSize := r.Policy.MaxRosterSize; rosterSize > 0 && rosterSize < r.RoundSize {
 		// A full roster admits the meters that check in first. At worst, all uploads come from as few as can pay for them.
 		spentCount := float64(r.RoundCount-1) * float64(rosterSize) / float64(r.countTrainingUploads())

@@ -31,7 +31,7 @@ type Layout struct {
 // ChooseRoundLayout returns the layout for the bounds that the upload proof enforces on a count.
 func ChooseRoundLayout(p *lattice.Parameters) (Layout, error) {
 	margin := int64(p.GetCountMargin())
-	return ChooseLayout(p.Spec().SlotCount, -margin, int64(p.ClipNorm())+margin)
+	return ChooseLayout(p.GetSpec().SlotCount, -margin, int64(p.GetClipNorm())+margin)
 }
 
 // ChooseLayout returns the layout with the smallest encoding, and then the smallest radix. Its Max is upper,

@@ -53,13 +53,13 @@ func TestNineteenDealsAtTheirBoundsLeaveTheResultExact(t *testing.T) {
 		SetAtBounds(p, extreme)
 		dealers := append(slices.Repeat([]*keyshare.Secrets{extreme}, lattice.Threshold-1), keyshare.SampleSecrets(p, &keyshare.Seed{2}))
 		committee := latticetest.NewCommitteeFromSecrets(t, p, dealers)
-		noised, err := encrypt.AddNoise(p, encrypt.Contribution{Values: make([]int32, p.Spec().Dimension)})
+		noised, err := encrypt.AddNoise(p, encrypt.Contribution{Values: make([]int32, p.GetSpec().Dimension)})
 		requireNoError(t, err)
 		noised.Counts[0] = 1_000_000
 		sum := p.NewSum()
 		requireNoError(t, sum.Add(committee.EncryptNoised(t, noised).Ciphertext))
 
-		gate, err := keyshare.DecodeGate(p, sum.GetHeader(), p.Spec().RosterSize, committee.ComputeGateShares(t, sum.GetHeader()))
+		gate, err := keyshare.DecodeGate(p, sum.GetHeader(), p.GetSpec().RosterSize, committee.ComputeGateShares(t, sum.GetHeader()))
 		isExact := err == nil && gate.Counts[0] == 1_000_000 && slices.Equal(committee.DecryptSlots(t, sum, gate.Passed)[0], noised.Values[0])
 		if isExact != isExactExpected {
 			t.Errorf("with DishonestDealBound %d the gate is %+v with error %v; expected an exact result: %v", dishonestDealBound, gate, err, isExactExpected)

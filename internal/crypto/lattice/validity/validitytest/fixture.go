@@ -15,9 +15,9 @@ import (
 
 // NewPublicKey returns a uniform public key, whose secret key nobody knows. The proof needs none.
 func NewPublicKey(p *lattice.Parameters, seed [32]byte) []byte {
-	key, stream := packing.NewMessage(p.PublicKeySize()), keystream.New(seed)
-	for len(key) < p.PublicKeySize() {
-		key = append(key, stream.Next(min(p.PublicKeySize()-len(key), keystream.MaxReadSize))...)
+	key, stream := packing.NewMessage(p.GetPublicKeySize()), keystream.New(seed)
+	for len(key) < p.GetPublicKeySize() {
+		key = append(key, stream.Next(min(p.GetPublicKeySize()-len(key), keystream.MaxReadSize))...)
 	}
 	return key
 }
@@ -44,9 +44,9 @@ func NewFixture(tb testing.TB, p *lattice.Parameters, encodedKey []byte) *Fixtur
 func (f *Fixture) Encrypt(tb testing.TB, slot int) *Upload {
 	tb.Helper()
 	p := f.Parameters
-	contribution := encrypt.Contribution{Slot: slot, Weight: 1, Values: make([]int32, p.Spec().Dimension)}
-	for index := range p.ClipNorm() * p.ClipNorm() / (p.CoordinateBound() * p.CoordinateBound()) {
-		contribution.Values[index] = int32(p.CoordinateBound())
+	contribution := encrypt.Contribution{Slot: slot, Weight: 1, Values: make([]int32, p.GetSpec().Dimension)}
+	for index := range p.GetClipNorm() * p.GetClipNorm() / (p.GetCoordinateBound() * p.GetCoordinateBound()) {
+		contribution.Values[index] = int32(p.GetCoordinateBound())
 	}
 	noised, err := encrypt.AddNoise(p, contribution)
 	if err != nil {
