@@ -137,7 +137,7 @@ for (const suffix of ["/check-ins", "/key"]) {
   });
 }
 
-for (const suffix of [`/${Phase.checkIn}`, `/${Phase.upload}`, "/records"]) {
+for (const suffix of [`/${Phase.checkIn}`, "/key", `/${Phase.upload}`, "/records"]) {
   test(`the meter returns to its shard without a configured server after an outage at ${suffix}`, async (t) => {
     let [nowMs, failureCount, configuredFailureCount] = [0, 0, 0];
     t.mock.method(performance, "now", () => nowMs);

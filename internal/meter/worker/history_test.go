@@ -330,6 +330,21 @@ func TestHourThatARotationSplitsSurvivesARestart(t *testing.T) {
 	}
 }
 
+// The meter refuses a forecast path only if [ListStateNames] has its name.
+func TestStateNamesListEveryFileOfTheWorker(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.expectDays(30)
+	entries, err := os.ReadDir(f.StateDirectory)
+	requireNoError(t, err)
+	expected := append(ListStateNames(), filepath.Base(f.ReadingsPath), filepath.Base(f.ForecastPath))
+	for _, entry := range entries {
+		if !slices.Contains(expected, entry.Name()) {
+			t.Errorf("the worker has written %q, expected only %q", entry.Name(), expected)
+		}
+	}
+}
+
 func TestStoredRowsOfOtherSettingsCompleteNoHour(t *testing.T) {
 	t.Parallel()
 	f := newHomeFixture(t)

@@ -43,7 +43,9 @@ func TestMeterPresentsItsReceiptToItsShardAfterALongOutage(t *testing.T) {
 // The coordinator stays up, so the key holder's role outlasts the outage, which begins with the first request to route.
 func TestKeyHolderUploadsAfterALongShardOutage(t *testing.T) {
 	t.Parallel()
-	for name, route := range map[string]protocol.Route{"check-in": protocol.RouteCheckIn, "record": protocol.RouteRecord, "ciphertext": protocol.RouteCiphertext} {
+	for name, route := range map[string]protocol.Route{
+		"check-in": protocol.RouteCheckIn, "record": protocol.RouteRecord, "commitment": protocol.RouteCommitment, "ciphertext": protocol.RouteCiphertext,
+	} {
 		t.Run(name, func(t *testing.T) {
 			getRecording(t).attested.resume(t, func(s *script) {
 				const outageDuration, shardAddress = 25 * time.Minute, retiredAddress
