@@ -10,4 +10,4 @@
 
 **Test.** `TestOutputThatNamesAnInputIsRefused` has six more command lines, none of which was refused for its path before.
 
-**Cost.** A new state file must be added to `ListStateNames`.
+**Cost.** A new state file must be added to `ListStateNames`. `history-tail` was not, so `TestStateNamesListEveryFileOfTheWorker` now checks the worker's part.
