@@ -197,6 +197,8 @@ func (c *Core) confirmSuspicion(peer *peerHealth, cause Cause) {
 			peer.holdTicks = 0
 		}
 		peer.cause, peer.holdTicks = cause, min(max(2*peer.holdTicks, minHoldTicks), maxHoldTicks)
+	} else if peer.cause == CauseClientLink {
+		peer.cause = cause // see [Core.rankSuspicion]
 	}
 	peer.evidenceTick = c.tickCount
 }
@@ -231,7 +233,19 @@ func (c *Core) observePeer(id uint64, peer *peerHealth) {
 	}
 }
 
-// listSuspicions returns the most recent suspicions that leave a responsive majority unsuspected.
+// rankSuspicion is lowest for the suspicions that take precedence. Clients can fake CauseClientLink, so it never displaces
+// the degraded member. They could otherwise hide a real fault, or have each member in turn reset its connections.
+func (c *Core) rankSuspicion(suspicion Suspicion) int {
+	switch {
+	case suspicion.Cause != CauseClientLink:
+		return 0
+	case c.isDegraded(suspicion.ID):
+		return 1
+	}
+	return 2
+}
+
+// listSuspicions returns the suspicions that leave a responsive majority unsuspected, by rank and then the most recent first.
 func (c *Core) listSuspicions(voterIDs []uint64) (suspicions []Suspicion) {
 	spareCount := 1 - (len(voterIDs)/2 + 1)
 	for _, id := range voterIDs {
@@ -244,7 +258,7 @@ func (c *Core) listSuspicions(voterIDs []uint64) (suspicions []Suspicion) {
 		}
 	}
 	slices.SortStableFunc(suspicions, func(a, b Suspicion) int {
-		return cmp.Compare(c.health.peers[b.ID].evidenceTick, c.health.peers[a.ID].evidenceTick)
+		return cmp.Or(cmp.Compare(c.rankSuspicion(a), c.rankSuspicion(b)), cmp.Compare(c.health.peers[b.ID].evidenceTick, c.health.peers[a.ID].evidenceTick))
 	})
 	return slices.DeleteFunc(suspicions, func(suspicion Suspicion) bool {
 		if c.isResponsive(c.health.peers[suspicion.ID]) {

@@ -259,3 +259,34 @@ func TestDegradedMemberReturnsWhenAnotherFails(t *testing.T) {
 		followers[0].requireCommit(2 * time.Second)
 	})
 }
+
+// Stolen keys choose their member, and can start and end their transfers at will.
+func TestClientsThatChangeTheirTargetDegradeOneMemberPerHoldTime(t *testing.T) {
+	const targetSteps = 3 * stepsPerSecond
+	runScenarioWithSeeds(t, 4, 3, func(w *world, leader *machine, _ []*machine) {
+		w.runFor(time.Second)
+		startStep, degradedIDs := w.step, map[uint64]bool{}
+		leader.runLoad(30*time.Second, func() {
+			target := w.machines[(w.step-startStep)/targetSteps%3]
+			newClientFault(core.ClientCounts{TotalCount: 40, BusyCount: 20})(target)()
+			for _, m := range w.machines {
+				if m.process.status.DivertsClients {
+					degradedIDs[m.id] = true
+				}
+			}
+		})
+		require(len(degradedIDs) == 1, "one degraded member", "members %v have diverted their clients", degradedIDs)
+	})
+}
+
+func TestClientsCannotHideAnotherMembersFault(t *testing.T) {
+	runScenarioWithSeeds(t, 2, 3, func(w *world, _ *machine, _ []*machine) {
+		w.runFor(time.Second)
+		target, healthy, faulty := w.machines[0], w.machines[1], w.machines[2]
+		applyClientFault, applyLinkFault := grayFaults["loss toward the clients"].start(target), grayFaults["slow link"].start(faulty)
+		healthy.runLoadUntil("the target diverts its clients", 8*time.Second, applyClientFault, func() bool { return target.process.status.DivertsClients })
+		healthy.runLoadUntil("the faulty member is degraded", 10*time.Second, func() { applyClientFault(); applyLinkFault() }, func() bool {
+			return slices.Equal(healthy.listDegradedMembers(), []core.Suspicion{{ID: faulty.id, Cause: core.CauseLink}})
+		})
+	})
+}
