@@ -8,6 +8,9 @@ from typing import Any
 
 Record = dict[str, Any]
 
+# A round that ends before its uploads for one of these reasons is retried, and returns its allowance.
+RETRY_REASONS = ("its key holders were replaced", "a majority of the coordinator restarted without a record of its uploads")
+
 
 def check_events(events: list[Record]) -> tuple[list[tuple[str, object]], collections.Counter[str]]:
     """Returns (violations, evidence). Every `schedule --upload-window Nms` must have a higher N than the previous one."""
@@ -59,10 +62,8 @@ def check_events(events: list[Record]) -> tuple[list[tuple[str, object]], collec
         opened = {status["round_id"] for status in window if status["phase"] != "idle"} - (
             {window[0]["round_id"]} if window[0]["phase"] != "idle" else set()
         )
-        if limit > 0:  # a round whose key holders are replaced charges no meter, and returns its allowance
-            opened -= {
-                round_id for round_id, summary in summaries.items() if summary.get("reason", "").startswith("its key holders were replaced")
-            }
+        if limit > 0:
+            opened -= {round_id for round_id, summary in summaries.items() if summary.get("reason", "").startswith(RETRY_REASONS)}
         if len(opened) > limit or max(status["allowance"] for status in window) > limit:
             violations.append(
                 (
