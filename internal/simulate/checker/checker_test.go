@@ -40,21 +40,29 @@ func (f *fixture) leakSeed(path string) {
 	f.files[path] += hex.EncodeToString(f.findRecord(func(r history.Record) bool { return r.Secrets != nil }).Secrets.KeyHolderSeed)
 }
 
-// presentFirstReceipt adds one exchange of the meter senderID with the receipt of meter 0, and capturedCount such requests to the traffic.
+// presentFirstReceipt calls presentFirstReceiptOnRoute with a poll of the announcement.
 func (f *fixture) presentFirstReceipt(senderID identity.MeterID, capturedCount int) {
+	f.presentFirstReceiptOnRoute(senderID, capturedCount, protocol.RouteAnnouncement, fixtureRound+1, protocol.PhaseIdle)
+}
+
+// presentFirstReceiptOnRoute adds one exchange of the meter senderID with the receipt of meter 0, and capturedCount such requests to the traffic.
+func (f *fixture) presentFirstReceiptOnRoute(senderID identity.MeterID, capturedCount int, route protocol.Route, arguments ...any) {
 	value := base64.StdEncoding.EncodeToString(f.findRecord(func(r history.Record) bool { return r.Outcome != nil }).Outcome.Receipt)
-	f.addExchange(senderID, protocol.RouteAnnouncement, []any{fixtureRound + 1, protocol.PhaseIdle}, nil, nil)
+	f.addExchange(senderID, route, arguments, nil, nil)
 	exchange := f.load[len(f.load)-1].Exchange
 	exchange.Receipt = value
 	f.files["traffic/shard-0.1/99.public.in"] = strings.Repeat("GET "+exchange.Path+" HTTP/1.1\r\nReceipt: "+value+"\r\n\r\n", capturedCount)
 }
 
 func TestMeterMayPresentItsOwnReceipt(t *testing.T) {
-	f := newFixture(t)
-	f.presentFirstReceipt(0, 1)
-	report, err := Check(f.write(t))
-	failOnError(t, err)
-	failOnError(t, report.Err(nil))
+	pollFixture, keyFixture := newFixture(t), newFixture(t)
+	pollFixture.presentFirstReceipt(0, 1)
+	keyFixture.presentFirstReceiptOnRoute(0, 1, protocol.RouteRoundKey, fixtureRound+1)
+	for _, f := range []*fixture{pollFixture, keyFixture} {
+		report, err := Check(f.write(t))
+		failOnError(t, err)
+		failOnError(t, report.Err(nil))
+	}
 }
 
 func TestEachViolationIsReported(t *testing.T) {
@@ -97,6 +105,7 @@ func TestEachViolationIsReported(t *testing.T) {
 		{"traffic", "key holder seed of meter 0", func(f *fixture) { f.leakSeed("traffic/shard-0.1/1.peer.out") }},
 		{"requests", "meter 1 presented a receipt that is not its own", func(f *fixture) { f.presentFirstReceipt(1, 1) }},
 		{"requests", "by the meter that got that receipt", func(f *fixture) { f.presentFirstReceipt(0, 2) }},
+		{"requests", "but is not a poll", func(f *fixture) { f.presentFirstReceiptOnRoute(0, 1, protocol.RouteMembers, fixtureRound) }},
 		{"independence", "body byte 1", func(f *fixture) {
 			for id := range identity.MeterID(fixtureMeterCount) {
 				f.addExchange(id, protocol.RouteCheckIn, []any{fixtureRound}, []byte{0, byte(id % 3 / 2)}, nil)

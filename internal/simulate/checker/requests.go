@@ -19,7 +19,7 @@ import (
 // bodies, sizes and times. This check shows that a request holds nothing else.
 var (
 	requestLinePattern = regexp.MustCompile(`^(GET|POST|PUT) /v([0-9])(/[a-z0-9-]+)+$`)
-	pollLinePattern    = regexp.MustCompile(`^GET /v[0-9]/announcement/`)
+	pollLinePattern    = regexp.MustCompile(`^GET /v[0-9]/(announcement/|rounds/[0-9]+/key$)`)
 	headerPatterns     = map[string]*regexp.Regexp{
 		"Content-Length":    regexp.MustCompile(`^[0-9]+$`),
 		"Wait-Ms":           regexp.MustCompile(`^[0-9]+$`),
@@ -112,7 +112,7 @@ func checkConnection(input *bufio.Reader, wireVersion string, remainingCounts ma
 		}
 		if value := request.Header.Get(protocol.ReceiptHeader); value != "" {
 			if remainingCounts[value]--; remainingCounts[value] < 0 || !pollLinePattern.MatchString(line) {
-				finding.addViolation("request %q has the header %s, but is not an announcement poll by the meter that got that receipt", line, protocol.ReceiptHeader)
+				finding.addViolation("request %q has the header %s, but is not a poll of the announcement or the round key by the meter that got that receipt", line, protocol.ReceiptHeader)
 			}
 		}
 		if _, err := io.Copy(io.Discard, request.Body); err != nil {
