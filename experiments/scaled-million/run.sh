@@ -10,9 +10,9 @@ directory=$(realpath "$1") packet_rate=${2:-9000}
 cd "$(dirname "$0")/../.."
 . experiments/soak/overlay.sh
 
-replace_constants protocol/policy/arrival.go ShardArrivalRate=300
+replace_constants protocol/policy/arrival.go ShardArrivalRate=150 'heldMeterCount, heldArrivalRate=1000, 300'
 replace_constants server/httpapi/waiting.go uploadReturnRate=50 slowUploadRate=75
-replace_constants server/httpapi/parking.go 'resumeInterval=400*time.Millisecond'
+replace_constants server/httpapi/parking.go 'resumeRate, resumeBurstCount, maxResumeCount=88, 1, 3'
 replace_constants server/config.go defaultMaxConnectionCount=500
 # All meters share 200 source addresses, whose shares of so few connections differ by chance.
 replace_text server/httpapi/admission.go 's|(MaxActiveCount =) 6000|\1 200|' 's|(minActiveReserve =) 3000|\1 150|' 's|(RefusalShare =) 32|\1 8|' \

@@ -5,9 +5,11 @@ import "time"
 const (
 	// ShardRosterLimit is the most meters that one shard admits to a round. It bounds a replica's memory and its log.
 	ShardRosterLimit = 1_200_000
-	// ShardArrivalRate is the number of new meters per second that the three replicas of a shard check in without
+	// ShardArrivalRate is the number of new meters per second that the three replicas of a shard check in and defer without
 	// losing packets. journal/spread-arrivals.md has the measurements.
-	ShardArrivalRate = 12_000
+	ShardArrivalRate = 6000
+	// A shard holds the connections of its first heldMeterCount meters. They need no deferral, and arrive at heldArrivalRate.
+	heldMeterCount, heldArrivalRate = 40_000, 12_000
 	// MaxArrivalSpread limits the spreads, and leaves a check-in of the default schedule time to stall.
 	MaxArrivalSpread = 200 * time.Second
 )
@@ -32,6 +34,8 @@ func (p *Policy) estimateRoundSize() float64 {
 }
 
 func computeSpread(meterCount float64, shardCount int) time.Duration {
-	seconds := meterCount / float64(ShardArrivalRate*max(shardCount, 1))
+	shardMeterCount := meterCount / float64(max(shardCount, 1))
+	heldCount := min(shardMeterCount, heldMeterCount)
+	seconds := heldCount/heldArrivalRate + (shardMeterCount-heldCount)/ShardArrivalRate
 	return time.Duration(min(seconds, MaxArrivalSpread.Seconds()) * float64(time.Second))
 }
