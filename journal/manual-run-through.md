@@ -37,5 +37,5 @@ Every other command took under 0.5 s, or 2 s while the meters started. Not tried
 | `predict` with only the latest weather file gave 1.006 kWh for the meter's 0.921 | The manual asks for all published days |
 | `plan --profile-years 3` printed "1.1e+03 days" | It prints 1098 |
 | `status` still asked to upgrade meters after the last was upgraded | The manual says that it counts the last two hours |
-| `meter status` lists a measurement round as the next training step | Open |
+| `meter status` lists a measurement round as the next training step | It prints `measurement` |
 | Directly after `operator wait` had succeeded, `status` showed one replica as catching up | Open. It served a moment later |

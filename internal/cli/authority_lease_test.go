@@ -82,7 +82,7 @@ func TestAuthoritySignsPilotOnlyWithItsMeters(t *testing.T) {
 	}
 	s.expectSuccess("authority task policy.toml --pilot-meters 100-199", "admits 100 meters")
 	s.expectSuccess("authority task policy.toml --pilot-meters 900,100-599,600")
-	s.expectSuccess("authority lease", "Pilot: only 2 ranges of meters take part, from ID 100 to ID 900.")
+	s.expectSuccess("authority lease", "Pilot: only the listed meters take part, from ID 100 to ID 900 (ranges: 2).")
 	task, expected := s.loadTask(), policy.MeterRanges{{First: 100, Last: 600}, {First: 900, Last: 900}}
 	if !slices.Equal(task.PilotMeters, expected) || task.Policy.ShareLifetime != 30*time.Minute {
 		t.Errorf("PilotMeters is %v and ShareLifetime is %v, expected %v and 30m", task.PilotMeters, task.Policy.ShareLifetime, expected)

@@ -229,7 +229,7 @@ func describeSignedTask(task *policy.Task) string {
 		return description
 	}
 	if ranges := task.PilotMeters; len(ranges) > 0 {
-		description += fmt.Sprintf("\nPilot: only %d ranges of meters take part, from ID %d to ID %d.", len(ranges), ranges[0].First, ranges[len(ranges)-1].Last)
+		description += fmt.Sprintf("\nPilot: only the listed meters take part, from ID %d to ID %d (ranges: %d).", ranges[0].First, ranges[len(ranges)-1].Last, len(ranges))
 	}
 	description += fmt.Sprintf("\nLease: until %s, for %d server addresses.", task.Lease.GetExpiry().Format(time.RFC3339), len(task.Lease.Addresses))
 	if len(task.Lease.Addresses) == 0 {

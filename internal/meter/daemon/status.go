@@ -104,7 +104,7 @@ func (s *Status) addSummary(summary *meter.Summary) {
 	if summary.BundleVersion != 0 {
 		s.BundleVersion = new(summary.BundleVersion.String())
 	}
-	s.addProblemIf(summary.BundleVersion == 0, "no_models", "the meter has not received any models; start it, and check --server in its log")
+	s.addProblemIf(summary.BundleVersion == 0, "no_models", "the meter has not received any models; start it, or read the cause in its log, such as a wrong --server or a refused task")
 	if receipt := summary.Ledger.Receipt; receipt != nil && len(s.LastOutcomes) == 0 {
 		s.LastOutcomes = []RoundOutcome{{Round: receipt.Round.String(), Outcome: meter.OutcomeReceipted}}
 	}
