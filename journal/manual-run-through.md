@@ -39,3 +39,24 @@ Every other command took under 0.5 s, or 2 s while the meters started. Not tried
 | `status` still asked to upgrade meters after the last was upgraded | The manual says that it counts the last two hours |
 | `meter status` lists a measurement round as the next training step | It prints `measurement` |
 | Directly after `operator wait` had succeeded, `status` showed one replica as catching up | Open. It served a moment later |
+
+## A second run, with the shortened manual
+
+Another model followed it with 711883f on eight cores, on the [upgraded cluster](upgrade-run-through.md) of 600 meters with real London readings, and on a new one. Each step ran once.
+
+| Step | Time | Result |
+|---|---|---|
+| A new deployment with `--pilot-meters 1-700` of 720 running meters | A round of 34 s | 700 receipts. Its backup seeds eight slots |
+| `operator measure` | A round of 33 s | 600 uploads. Every spent epsilon is then 1.290, as `status` says |
+| `groups`, `quality` and `forecast`, from the cluster or a backup | 0.02 to 0.04 s each | Noise, as the manual warns: 0.30 ± 0.51 kW for a true mean of 0.47. Both sources give the same forecast |
+| `check-learner` | 0.2 s | |
+| Six rounds of the Python example | 28 to 47 s each | Two were refused, and the loss then fell from 1.07 to 0.48. All 3,600 receipts verify |
+| The quick start's simulation | 31 s | As documented |
+
+| Observation | Change |
+|---|---|
+| 600 Python learners did not fit into a `--training-time` of 12 s on eight cores, so two steps were charged and refused. `status` and `meter status` named the cause, and 30 s sufficed | The example allows one round first, and says where to run `check-learner` |
+| A meter outside the pilot reports `round_failed`, and `no_models` told it to check `--server` | The message also names a refused task, and the manual mentions the report. It still counts as a problem |
+| "Pilot: only 1 ranges of meters take part" | Reworded |
+| `operator task --initial-models` replaces the models, but the table of commands named only the two other flags | Added |
+| The shortened pages on repair, recovery and threats had lost steps and limits, such as stopping every server before a rebuild, and passing the latest task to `meter change-authority` | Restored from the earlier text. Those procedures were not run |

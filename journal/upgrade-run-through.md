@@ -52,3 +52,30 @@ and a fleet that exceeds the servers' connections, whose meters sleep during the
 | The manual's example put two shards on three machines, while `plan` asked for one | The example has one, and the manual has a section on [server machines](../docs/operations.md#server-machines) |
 | Against old servers, `status` names the version for each replica, but then advises to start or bootstrap them | Open |
 | Directly after `operator wait` had succeeded, `status` showed an outage of the shard, because the leader's last poll was older | Open. The next `status` was right |
+
+## From 7ec67bb to 711883f, after the change of the meters' requests and the servers' witnesses
+
+Another model followed the shortened manual twice, with six servers and 600 meter processes on eight cores. The meters read 110 real London homes, whose dates were shifted
+to the present, and a year of weather was published. The policy was `plan --fleet-size 600 --online-count 600 --slot-count 1`, and `--training-time` was 12 s.
+
+| | The old policy file, with the witnesses kept | A new plan, with the witnesses deleted as by a reboot |
+|---|---|---|
+| The released binary's rounds | 36 and 31 s, 600 receipts each | 36 s, 600 receipts |
+| From the start of the new servers until `operator wait` returns | 0.5 s | 0.2 s |
+| The exported model, before the upgrade and under the new task | Identical bytes | Identical bytes |
+| The next step | 3, after 2 | 1, as the changelog says |
+| Every credential and old receipt | Identical bytes | Identical bytes |
+| Every meter's spent epsilon before the upgrade; after it; after the next round | 0.904; 0.904; 1.120 | 0.627; 0.627; 0.904 |
+| The first round | 36 s, 600 receipts | 30 s, 600 receipts |
+| `receipt verify` of every old and new receipt | 1,800 proved | 1,200 proved |
+
+In the first run, `authority task` warned that the old pilot's 128 draws end after 16 days. A later round lost one replica of each group to SIGKILL during the uploads, and then a second one,
+which restarted on its witness while the first stayed down. All 600 receipts of that round verify.
+
+| Observation | Change |
+|---|---|
+| The changelog said that meters keep their forecasts, but all 600 changed: by 3.3% in the median home and at most 26%. The new fine-tuning is the likely cause. The median's error on the next 48 real hours was 0.226 kWh before and 0.224 after | The changelog says that they are computed anew |
+| Old meters log `round failed` against the new servers, and `meter status` keeps listing that failure | The changelog names the log line |
+| The `secret` files of 85 meters changed in the first round, presumably because they became key holders and the file lists the files that must exist. All public keys stayed the same | None |
+
+Not tried: systemd, separate machines, several slots or shards, and an upgrade during a round.
