@@ -7,6 +7,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/wire"
 )
 
 func TestMessageOfAPausedKeyHolderIsReported(t *testing.T) {
@@ -28,6 +29,20 @@ func TestOnlyAcceptedCheckInCounts(t *testing.T) {
 		})
 		if hasCheckedIn := s.getResult().HasCheckedIn; err != nil || hasCheckedIn != (status == http.StatusOK) {
 			t.Errorf("after status %d HasCheckedIn is %v, with error %v", status, hasCheckedIn, err)
+		}
+	}
+}
+
+func TestMeterThatHasTheNextBundleAwaitsNoResult(t *testing.T) {
+	for lastVersion, expected := range map[protocol.RoundID]bool{testRound: true, testRound + 1: false} {
+		s := newTestSession()
+		s.home.lastVersion, s.hasStarted = lastVersion, true
+		request := &client.Request{Route: protocol.RouteRecord, Arguments: []any{testRound}, Body: [][]byte{nil}}
+		_, err := s.interceptRequest(t.Context(), request, func(context.Context, *client.Request) (client.Response, error) {
+			return client.Response{Status: http.StatusOK, Body: wire.Marshal(&protocol.UploadStatus{Receipt: &protocol.Receipt{Round: testRound}})}, nil
+		})
+		if err != nil || !s.hasSeenReceipt || s.awaitsResult.Load() != expected {
+			t.Errorf("with lastVersion %v, awaitsResult is %v and the error is %v; expected %v", lastVersion, s.awaitsResult.Load(), err, expected)
 		}
 	}
 }

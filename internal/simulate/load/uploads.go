@@ -70,7 +70,7 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if err == nil && parseReceipt(response) != nil && !s.hasSeenReceipt {
 		s.hasSeenReceipt = true
 		s.round.receiptCount.Add(1)
-		s.awaitsResult.Store(true)
+		s.awaitsResult.Store(s.home.lastVersion <= s.round.id) // after a reboot, the next bundle can precede the receipt
 		s.updateResult(func(result *MeterResult) { result.ReceiptTime = time.Since(s.round.openTime) })
 		s.measureReceiptWait()
 		s.endReservation()
