@@ -47,3 +47,10 @@ are in user space, so it cannot show this rule at work.
 ## Cost
 
 Up to 1.5% of the roster can be cut off after their charge, once the other uploads have stalled. A meter that computes for over 6 s between two steps of its proof times out. Check-in no longer expects the previous round's roster.
+
+## Uploads that a replica has deferred
+
+`TestMisbehavingMetersDoNotStarveTheRound` failed once in five full test runs: two honest meters of 400 were charged without a receipt. Its replicas have few buffers, and
+deferred 898 uploads by at least 1 s each. That is as long as the stall, and with three slow meters the two were within the 1.5% that may be pending. So the servers could tell a meter
+to return, and seal before it had. I inferred this from the code and the phase times, and did not reproduce it. The uploads now stay open until one silence timeout after the last return time.
+Holding them until a deferred meter has finished would have let a single slow one extend the phase to its window. A replica defers an upload only while it has no room, so other rounds are unchanged.
