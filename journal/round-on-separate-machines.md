@@ -42,6 +42,25 @@ Every total was exact. The first three rows ran on one set of machines, and the 
 | ec4f6ed1 | Fleet | 156 | 52; 101 | 4.5 | 1.9, at most 24 | 1,519 |
 | ec4f6ed1 | Sampled, three rounds | 29.9; 28.3; 24.6 | 9; 15 to 19 | 4.6; 4.5; 4.7 | 5.2; 2.4; 1.7 | 207; 206; 192 |
 
+Three more sets of machines followed. The hosts of the second withheld 30 to 70% of the time of one server and of several load machines, so I replaced it after the million.
+
+| Set | Commit | Scenario | Round, s | Check-in; uploads, s | Receipt p99, s | Server CPU, s | Receipt fraction |
+|---|---|---|---|---|---|---|---|
+| AVX2 only | fdb2bb86 | Reference | 21.7 | 5.8; 14.8 | 2.6 | 235 | 1.0 |
+| AVX2 only | 711883fd | Million | Stopped after 540, at 408,000 receipts | 275 | | | |
+| Starved | Draft of ad9c1068 | Million | 563.5 | 182; 376 | 3.6, at most 18 | 6,256 | 1.0 |
+| Starved | ad9c1068 | Reference | 28.7; 30.9 | 6 to 9; 20 to 22 | 4.5; 6.6 | 224; 227 | 0.99; **0.95** |
+| Starved | 6a929e2e | Reference | 32.7 | 11; 20 | 3.3 | 241 | **0.94** |
+| Last | ad9c1068 | Reference | 21.9; 18.7; 24.8 | 5.1 to 5.8; 12 to 18 | 3.4; 2.4; 2.1 | 208; 173; 187 | 1.0 |
+| Last | 6a929e2e | Reference | 25.2; 26.2 | 6.5 to 8; 16 to 18 | 3.1; 2.6 | 221; 216 | 1.0 |
+| Last | 7ec67bb | Reference | 53.7; 51.3; 48.9 | 17; 30 to 35 | 2.0; 1.5; 2.5 | 292; 271; 281 | 1.0 |
+| Last | ad9c1068 | Fleet | 164.6 | 52; 111 | 6.0, at most 13 | 1,704 | 1.0 |
+| Last | ad9c1068 | Power cut of all servers | 26.8 | | 10.0 | 207 | 1.0 |
+| Last | ad9c1068 | 10% loss at one server | 24.5 | 7.3; 15.1 | 2.7 | 191 | **0.95** |
+| Last | ad9c1068 | Sampled, three rounds | 28.1; 26.2; the third was not awaited | | | |  |
+
+The draft lacked a correction of the return time in a check-in of over two minutes.
+
 ## Answers
 
 1. Processors and packets bound the round. At 3916932d the servers were 80 to 90% busy during the uploads, of which the host stole 10 to 20 points and the
@@ -50,8 +69,13 @@ Every total was exact. The first three rows ran on one set of machines, and the 
 3. The million failed. After 343 s, 752 meters had checked in. Each server's tunnel process used a whole core, its kernel had sent over four million
    SYN cookies, and the servers' own processes used about 1.3 of 8 cores. A server can defer a meter only after a TLS handshake, and almost none completed.
    The next step is for meters to spread their first connection over a time that follows from the task's roster size.
+4. A million finish at 6,000 arrivals a second, which used 55% of each tunnel. At 12,000, on slower machines, check-in [collapsed](spread-arrivals.md) for two minutes and then closed at its minimum of 800,000.
+   The reference round's check-in no longer loses packets. Against 6a929e2e on the same machines, the round and the servers' CPU time each fell by about 15%; the single changes were not timed apart.
+   The servers' cores still bound the uploads, at 80 to 90% busy, and the tunnel takes most of one core. An arrival rate that adapts to the servers would be next: it is a third of the fleet's round.
+5. The power cut cost about 5 s, which was its length. The lossy server cost little time, but no replica was degraded within the round, and 5% of the eligible meters got no receipt. I did not find out why.
 
 ## What failed
 
 - Four runs never started, because the previous run's killed server restarted in the background during the next bootstrap. `run-round` now waits for that restart.
+- On the starved set, a replica whose host withheld 40% of its time was degraded for its link to the meters, at the very end of one round.
 - The variable for CPU profiles gave none with `blindcohort server`, so there is no profile from these machines.
