@@ -104,7 +104,7 @@ func (m *simulatedMeter) injectFaults(ctx context.Context, request *client.Reque
 	case 0:
 		return client.Response{}, errLinkDown
 	case 1:
-		m.bytesUntilReset.Store(1 + rand.Int64N(int64(request.GetBodySize())))
+		m.bytesUntilReset.Store(1 + rand.Int64N(int64(max(request.GetBodySize(), 1))))
 	}
 	response, err := send(ctx, request)
 	m.bytesUntilReset.Store(0)
