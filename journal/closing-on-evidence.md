@@ -54,3 +54,8 @@ Up to 1.5% of the roster can be cut off after their charge, once the other uploa
 deferred 898 uploads by at least 1 s each. That is as long as the stall, and with three slow meters the two were within the 1.5% that may be pending. So the servers could tell a meter
 to return, and seal before it had. I inferred this from the code and the phase times, and did not reproduce it. The uploads now stay open until one silence timeout after the last return time.
 Holding them until a deferred meter has finished would have let a single slow one extend the phase to its window. A replica defers an upload only while it has no room, so other rounds are unchanged.
+An independent review found that a meter could cause its own refusals with concurrent requests, and so hold the phase alone. Those refusals no longer count.
+
+The same test then failed in 2 of 34 separate runs on a loaded machine, with an uncharged meter that missed the round. A trace showed the same cause one step earlier: after a check-in of 133 s,
+a full replica deferred the meter's request for the key by 30 s, and the uploads ended 15 s before its return. Those deferrals now hold the uploads open too. They need no signature, but a replica
+gives them only before the key exists, and 1.5% of the roster could already hold the phase for as long.
