@@ -58,4 +58,5 @@ An independent review found that a meter could cause its own refusals with concu
 
 The same test then failed in 2 of 34 separate runs on a loaded machine, with an uncharged meter that missed the round. A trace showed the same cause one step earlier: after a check-in of 133 s,
 a full replica deferred the meter's request for the key by 30 s, and the uploads ended 15 s before its return. Those deferrals now hold the uploads open too. They need no signature, but a replica
-gives them only before the key exists, and 1.5% of the roster could already hold the phase for as long.
+gives them only before the key exists. A second review noted the cost: whoever overloads a replica then can hold the phase until the last return time, which is 2 minutes for a small roster and
+up to 10 for a large one, within the upload window. Unsigned requests could hold it for 132 s before.
