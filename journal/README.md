@@ -87,12 +87,16 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Planner](planner.md) | A pure function, which the simulation also runs | Seed 511 found a real fault at once |
 | [Admission of meters](admission.md) | Return times, and a deferral before TLS | Throughput stays above 95% at ten times the capacity |
 | [Spread arrivals](spread-arrivals.md) | A meter draws its first connection time from the task's roster size | In a scaled million, check-in takes 93 s instead of over 230 |
+| [Check-in under overload](check-in-overload.md) | Defer connections once a queue delays all TCP handshakes, and double the arrival rate | In a scaled fleet, check-in takes 26 s, and ends on a fifth of the network |
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Packets of an upload](upload-packets.md) | Five requests, one receive window, and priority for a resend | 20 packets after the roster instead of 33 |
+| [Cost of requests](request-cost.md) | The bundle with the announcement, P-256, and smaller TLS records | Seven requests instead of eight, and 29 packets instead of 33 |
 | [Balancing the uploads](upload-balancing.md) | The coordinator moves the end of a long queue | 8.7 s instead of 12 with one replica at half speed, in a model |
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
+| [CPU time per upload](upload-cpu.md) | Fewer multiplications in the verifier, one pass over the headers, and no common key for a fleet | 7% less per proof; profile-guided optimization gained nothing |
 | [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |
+| [The committee's share of a round](committee-critical-path.md) | Shares stay in their log entries, and nothing is verified twice | A coordinator needs 308 MiB instead of 465, whose page faults delayed the key |
 | [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Memory and disk are flat from round 1,000 to 5,000 |
 | [Narrowband turns](narrowband-turns.md) | Each meter derives its turn from its measured rate | A segment carries 29 of its 67 meters |
 
@@ -103,6 +107,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Timing](meter-timing.md) | A worker process that is stopped outside fixed windows | Timing had identified solar homes in 6 of 8 tries |
 | [CPU time](meter-cpu.md) | Batched signatures, and openings by Lagrange polynomials | 18.0 ms per simulated meter instead of 21.1 |
 | [Kernel throughput](kernel-throughput.md) | Many small changes that alter no byte; no shorter code without an outside review | 22% less CPU time per meter with AVX-512, and about 7% with AVX2 |
+| [Allocations](meter-allocations.md) | Pools for the large buffers, and no further computation before the key | About 6% less CPU time per meter, against a goal of 20% |
 | [Memory](meter-memory.md) | No hash table, one thread and a small heap | The peak had been 44 MiB, against a goal of 32 |
 | [Idle traffic](idle-traffic.md) | Hold a request where there is room, and sleep otherwise | An idle meter had used 57 MB a month, against a goal of 1 |
 | [History](meter-history.md) | Store hourly values | Rotating the readings file had raised the error by 21% |
@@ -144,8 +149,8 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 
 | Subject | Entries |
 |---|---|
-| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md) |
+| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md), [kernels and shared buffers](review-of-kernels-and-shared-buffers.md), [the round's flow](review-of-the-round-flow.md) |
 | Proofs | [Uploads](upload-proof-review.md), [deals](deal-proof-review.md), [counts](count-proof-review.md) |
-| Promises | [With proofs](promise-check-with-proofs.md), [after fixes](promise-check-after-fixes.md), [with batch sums](promise-check-with-batch-sums.md), [with checkpoints](promise-check-with-key-holder-checkpoints.md), [with spread arrivals](promise-check-with-spread-arrivals.md), [on real machines](machine-faults.md), [three fixes](fix-check.md), [simulated rounds](round-simulation.md), [the listed limits](review-of-limits.md) |
+| Promises | [With proofs](promise-check-with-proofs.md), [after fixes](promise-check-after-fixes.md), [with batch sums](promise-check-with-batch-sums.md), [with checkpoints](promise-check-with-key-holder-checkpoints.md), [with spread arrivals](promise-check-with-spread-arrivals.md), [with the early seal](promise-check-with-the-early-seal.md), [on real machines](machine-faults.md), [three fixes](fix-check.md), [simulated rounds](round-simulation.md), [the listed limits](review-of-limits.md) |
 | Separate machines | [Three servers](three-servers.md), [a whole fleet](scale.md), [the reference round](round-on-separate-machines.md) |
 | The manual | [Deployment](operator-run-through.md), [upgrade](upgrade-run-through.md), [demand and learners](manual-run-through.md) |

@@ -89,6 +89,27 @@ got twice the early returns that it can take, and uploads at ten times the capac
 
 The round of 300,000 took 141 s in one run with it, against 150 in run 10; the smaller upload came in between.
 
+### 6. Return times that outlasted the uploads
+
+In a timeline of `fleet.toml` on three servers, one of them at half speed, the last 36 s of the uploads ran at 1,100 a second with the servers a quarter busy. A deferred
+connection returns to a random replica, but each replica spaced its return times at its own rate. The slow one deferred as many meters as the others, so its queue was twice as long, and in the end it alone fed all three.
+A queue that is spaced during an outage has the same fault once the replica is back.
+
+Each replica knows from its state how many uploads the shard lacks, and how fast that number has fallen. It now gives no return time beyond the end of the uploads at 1.25 times the highest rate of the phase, and spreads the
+excess over the second half of that time. `TestDeferredMetersReturnBeforeTheReplicasAreIdle` runs three real pacers with 300,000 meters, and one replica down for 30 s:
+
+| Uploads per second of each replica | Idle time, s | Deferred connections per meter |
+|---|---|---|
+| 1,400, 600 and 1,300, without the limit | 44.9 | 0.54 |
+| The same with it | 0.1 | 0.58 |
+| 1,300 each | 0.1 | 0.44 |
+| 1,800 each | 0.0 | 0.16 |
+
+In a fluid model, the pacer's own memory of 15 s instead of the phase's highest rate left 14 s idle, because it forgets the capacity during the outage. A headroom of 1.1 left 6 s idle in a million, and saved 0.05 deferrals per meter.
+On three servers that completed 3,200 uploads a second, the listeners stayed full until the load machines were the limit, with about one deferred connection per meter. A replica verified about 1,040 uploads a second while it accepted 4,000 to 5,000 connections,
+and 1,100 at 2,000, so those deferrals cost a few percent. Avoiding them would need the capacity before the first upload.
+The fixed 2,000 returns a second for the key are no limit up to about 2,300 uploads a second per replica, because 14,000 parked meters cover the difference.
+
 ## Not measured alone
 
 The download window, the limit on unsent bytes and the compute slots were in every run. I have no figure for any of them by itself.

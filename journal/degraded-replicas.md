@@ -81,7 +81,37 @@ These are seconds for single rounds of 500 meters, as above. "Unmarked" is a bui
 | 10 Mbit/s toward the meters, at the coordinator's leader | 46.8; 98.9 | 15.7; 16.1 | 16.0 |
 
 A fault goes unnoticed if it starts after most sampled meters have finished, or if more than a sixth of the fleet's own links are affected too.
-Stolen keys that supply a third of one replica's sample can get it degraded. A group never degrades more members than it can spare.
+Stolen keys that supply a fifth of one replica's sample can get it degraded. A group never degrades more members than it can spare.
+
+## Moderate loss is only reported
+
+Those rounds had idle servers. In a reference round on separate machines, a server whose host was starved overflowed its own queues during the uploads, and was degraded while it still
+verified as many uploads as the others. Its 13,000 meters then reconnected, which stopped all uploads for 2 s. A round with 10% loss in which no replica was marked took 18.5 s, no longer than a healthy one.
+The first 256 meters were also a biased sample: they arrive within 0.1 s, so they are those that have lost nothing, and a lossy replica was marked at the worst time, after the uploads had opened.
+
+The sample is now uniform, its loss counts only until the uploads open, and a replica is degraded from a mean of 20% retransmissions. From 3% on, `status` names it in a warning.
+These are seconds with 10% of one machine's sent packets lost, at an MTU of 60,000, on servers of two cores. The machine led the coordinator, and mostly the shard too.
+
+| Rule for loss | 12,000 meters | 20,000 meters | 20,000, with loss from the uploads on |
+|---|---|---|---|
+| A third of the first 256 have lost 5% | 20.4; 18.2; 18.7 | 31.6 | 26.5 |
+| The same on a uniform sample, before the uploads | | 35.9 | 23.8 † |
+| A mean of 20% on that sample | 14.4; 15.2; 13.9 † | | |
+
+No rule at all would be simpler. With 500 meters and 30% loss toward the meters of a follower, it took 26.7 s and charged 4 without a receipt, against 19.5 s and none.
+A loss of 10% measures as 13 to 16% at that MTU, because lost handshake packets count only as retransmissions, and a first threshold of 15% marked it. Unmarked, such a replica
+costs up to one charge in 490 without a receipt. Loss that starts during the uploads is reported in the next round.
+
+The worst rows above were then repeated at 78ef844b, once each, on a machine with less load. The history check passed, and all 490 meters got a receipt in every run.
+
+| Fault | Round, s | That server dead, s |
+|---|---|---|
+| 30% loss at the coordinator's follower | 11.0 | 14.4 |
+| 100 Mbit/s at the coordinator's follower | 17.5 † | 14.4 |
+| 30% loss at the shard's leader | 14.3 | |
+| 10% loss at the shard's follower | 11.7 † | 12.0 |
+| 10 Mbit/s at the shard's follower | 18.5 | 12.0 |
+| 1 Mbit/s toward the meters, at the shard's follower | 19.0 | 12.0 |
 
 ## The dealers' shares stay in the log
 

@@ -105,6 +105,8 @@ sorting 10%. Two further ideas lost on paper:
 - Batch-affine addition takes six multiplications instead of seven. It needs the Montgomery form of the
   curve, whose exceptional cases need branches, and independent additions instead of one running sum.
 
+The digits now have 12 bits and no carries; [meter-allocations.md](meter-allocations.md) has those measurements.
+
 ## Memory and start-up
 
 The table is 5 MiB and takes 105 to 150 ms of CPU, spread over all cores (21 ms on eight), in the

@@ -71,5 +71,5 @@ The faults that aimed at the new code were these:
 - No meter had a wrong clock, and no clock changed while its process ran.
 - The stress scripts' power cuts erase witnesses, and only the simulator's discard unsynced writes.
 - `upload_faults.py` kills or powers off servers 0.3 to 1 s after it releases the uploads, which now often end sooner. One of its four such faults in seed 11, and all three
-  in seed 12, came too late. The runs with moved uploads had both faults during the uploads, but with all key holders present.
+  in seed 12, came too late. The runs with moved uploads had both faults during the uploads, but with all key holders present. The script now injects at a receipt count, and all four such faults of seed 1 then hit the uploads and passed.
 - No run had an upgrade, a change of members, a sampled task, slow meters or the TypeScript client.

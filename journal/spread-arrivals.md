@@ -8,29 +8,30 @@ The same surge cost 300,000 meters 20 s, and 40,000 meters 3 to 4 s. A shard als
 
 ## Decision
 
-A meter that starts waits for a uniform time below the *spread*: a shard's first 40,000 meters at 12,000 a second, and the rest at 6,000. That is 3.3 s for the reference round, 47 s for
-300,000 and 163 s for a million, and it is part of the round's time. Check-in lasts at least as long. Every other delay that must scale with the fleet derives from the spread.
+A meter that starts waits for a uniform time below the *spread*: a shard's first 40,000 meters at 15,000 a second, and the rest at 12,000. That is 2.7 s for the reference round, 24 s for
+300,000 and 83 s for a million, and it is part of the round's time. Check-in lasts at least as long. Every other delay that must scale with the fleet derives from the spread.
 
 | Event | Before | Now |
 |---|---|---|
-| Two dials without an answer | The time so far, at most 30 s | At least half of the spread. Without a task, the time so far, at most 4 minutes |
+| Two dials without an answer | The time so far, at most 30 s | At least the spread. Without a task, the time so far, at most 4 minutes |
 | A dial's timeout, in which the kernel repeats the SYN | Doubled up to 256 s | Up to 32 s |
 | A replica ends with 17,000 connections | All redial within 30 ms | Within 0.5 to 1.5 s, except those in a proof or an upload |
-| All replicas refuse connections | An eighth of the outage, so the fleet returns at eight times its rate | The outage so far, up to half of the spread |
-| Return for the key | A quarter of the phase's age, and at most 2 minutes. A million would return at 3,700 a second per replica, mostly before the key | After the spread and the stall, at 2,000 a second, for up to three spreads |
+| All replicas refuse connections | An eighth of the outage, so the fleet returns at eight times its rate | The outage so far, up to the spread |
+| Return for the key | A quarter of the phase's age, and at most 2 minutes. A million would return at 3,700 a second per replica, mostly before the key | After the spread and the stall, at 2,000 a second, for up to five spreads |
 | Poll for the result | Held if there was room, on a connection that uploads need | Deferred while over 30,000 uploads are missing, to their estimated end plus a uniform part of the spread |
 | Return from the listener | At 1.1 times the rate of completion, so a restarted third replica added nothing | At 1.25 times |
 
 The first rate was 12,000 a second for all, estimated from packets: a check-in has about 14, or 17 with the end of its connection, so 4,000 a second should use 60% of a replica's limit.
 That was wrong for meters that a replica cannot hold. On [three servers](round-on-separate-machines.md) without AVX-512, a million checked in at 7,000 a second, their retries filled
-the network after 20 s, and check-in then stood almost still for two minutes. The measurements below used that first rate.
+the network after 20 s, and check-in then stood almost still for two minutes. The rate was therefore halved, until [an overload no longer collapsed](check-in-overload.md).
+The measurements below used that first rate.
 
 A simulated meter now starts with the signed task, as a real one has it from any earlier contact. That also saves the task's request of 0.8 KB, which real meters make once per task.
 
 ## Measurements
 
 [experiments/scaled-million](../experiments/scaled-million/run.sh) divides the fleet, the rates and the connection limits by 40, so each phase takes its real time on four cores.
-A policer drops packets above 9,000 a second for the three servers together. It has no queue, unlike the real network, and so cannot reproduce the total collapse. These are single runs.
+For these runs, a policer dropped packets above 9,000 a second for the three servers together. It had no queue, unlike the real network, and so could not reproduce the total collapse. These are single runs.
 
 | Meters | Check-in, s | Roster | Packets dropped | Uploads, s |
 |---|---|---|---|---|
@@ -69,3 +70,4 @@ the state's lock for 7 s. A roster above 400,000 therefore declines snapshots, a
 - **The check-in before the bundle.** A meter measures its link on the bundle to decide whether it joins.
 - **No session tickets.** They add no packet, and a deferred meter saves its check of the certificate with one.
 - **A stall that counts only the age beyond the spread** would save 7 s of the million's round. But meters in their backoff are not pending, and return too slowly for a period of 1 s.
+  A shorter period with [a proportionally lower count](check-in-overload.md#closing-after-the-spread) does notice them.

@@ -51,3 +51,39 @@ Two changes followed, and were measured together with the [batched signatures](s
 | Server CPU per meter | 8.7 ms | 6.1 ms |
 
 Other parts of the servers also changed between those two commits. Of the shard's 5.6 ms per meter, the proof takes 1.2 and TLS handshakes 1.1.
+
+## A window that follows the queue
+
+Traces of the reference round on three servers showed what the fixed windows cost. Together they held 1,024 uploads per replica, so the ciphertext's request took 1.0 s, and the killed replica took 2,100 requests with it. The 82 MB of a full window
+overflowed the network's queue: the load machines retransmitted 3,000 to 8,000 segments a second, and up to 240 uploads on live replicas timed out after 1.6 s. A replica at half speed was even degraded for its link. Yet 512 are
+needed for meters that are 200 ms away, and the commit window was too small: both survivors verified nothing for 0.55 s of the election.
+
+The first window now lasts until the end of the verification, and its size follows the tenth percentile of the time from the admission to that end. The commit window then no longer bounds the wait for a core, and holds 1,024.
+An upload that has left the window for its slow link counts again from its last byte; without that, 529 of 9,000 waited over 4 s on a replica that verifies 300 a second.
+
+`TestWindowKeepsTheQueueShortAndTheReplicaBusy` runs the real window in virtual time, against a queue that serves 2,500 uploads a second. The fixed window's times are computed.
+
+| Transit times | Fraction of the fixed window's rate | Median time in the queue, ms | With the fixed window, ms |
+|---|---|---|---|
+| Log-normal, median 20 ms | 1.00 | 34 | 180 |
+| The same, at 700 a second | 1.00 | 102 | 705 |
+| Log-normal, median 120 ms | 1.00 | 28 | 52 |
+| A third 10 ms, the others 130 ms | 1.00 | 44 | 115 |
+| 85% 10 ms, the others 1 s | 1.00 | 40 | 46 |
+| 10% 10 ms, the others 150 ms | 0.82 | 27 | 69 |
+| 10 ms, and after 5,000 uploads 150 ms | 0.82 | 55 | 55 |
+
+The last two are the cost, in a run of 8 s: a delay that rises for another reason looks like a queue until the window has reached its smallest size. A smallest size of 32 and a target of 20 ms gave 0.52 and 0.73 there, and 64 and 40 ms
+left 156 ms in the slow replica's queue. A short queue matters more than it seems, because a receipt follows over a dozen messages of Raft and of the key holders, and each waits in it.
+
+I also ran `reference.toml` once per setting behind one real queue of 60 MB at 2 Gbit/s (`tc tbf`), which all three replicas shared. That is the worst case, since their three smallest windows together fill it. Both kept the link full.
+
+| Smallest size; target | Dropped packets | Wait for a receipt, median and 99th percentile, s |
+|---|---|---|
+| 64; 40 ms | 6,352 | 4.9; 10.7 |
+| 32; 15 ms | 1,213 | 3.4; 6.8 |
+
+On three servers with AVX2, the window settled at 80 to 220 while meters queued, and the shard used its usual 5 cores. The 99th percentile of the wait for a receipt was 1.6 to 2.0 s in four reference rounds, and 2.3 and 2.4 s in two
+with the size fixed at 512. One starved load machine bounded all of them, so they show nothing about the round's time.
+
+I argued against three alternatives. The backlog of the verifier does not show a queue in the network. The mean delay follows a few slow meters. The kernel's round-trip time is smoothed over the connection's earlier requests.

@@ -32,3 +32,25 @@ have proved again. The answer names the target: a random choice would send half 
 
 On one machine, I released 9,000 uploads at once and lowered one replica's priority. Connections per meter rose from 1.20 to 1.37, and the median wait for a receipt fell from 2.4 to 0.6 s. The round took 54 s either way, in one run each, because
 all processes shared four cores.
+
+## Moves that only followed noise
+
+Traces of two reference rounds on three servers showed 3,551 and 2,777 moves, nearly all in the first half and in all directions. Each replica still had thousands of parked or computing meters, so a short
+queue did not mean that it would run out of work. A move costs a handshake and a proof. It now also needs the source to have one and a half times the target's connected meters.
+
+## The end of a slow replica's queue
+
+In a round in which the host withheld half of one survivor's time, that replica worked alone for the last 2 s: the smallest gap of 768 is 0.3 s of a fast replica's work, but 1.5 s of its own. The gap is now 128, a move takes a third of it,
+and the source keeps the meters that it would admit within the 0.3 s that a move took in the traces.
+
+| Rates per second; time of a move | Ideal, s | Before, s | After, s |
+|---|---|---|---|
+| 2,000 and 1,000; 0.2 s | 8 | 8.47 | 8.18 |
+| The same; 1 s | 8 | 8.39 | 8.50 |
+| 2,000 and 500; 0.2 s | 9.6 | 10.91 | 10.11 |
+
+## Meters that miss the end of their replica
+
+A killed process resets each connection whose request it has not read, about 2,500 of them within 0.3 s, and a reset is never sent again. In two traces, the network dropped those of 121 and 160 charged meters, which
+then waited for their timeout of 4 s. They were the last to upload, and in a faster round they would miss it. A meter now sends one keep-alive probe when the answer to a step of its proof is 1 s late, and the machine answers that with another reset.
+The request that queues is probed only after 2.25 s, when its interim response is overdue: most wait over a second, so an earlier probe would add about 5% to a replica's packets. A shorter timeout would make a busy replica's meters prove again elsewhere.

@@ -65,6 +65,10 @@ The last four together took the coordinator from 17.7 s in a round of 47 s to 12
 With a round trip of 30 ms and packets of 1,500 bytes, slow start takes four round trips. A window of 512 had [failed before](upload-admission.md#a-window-that-was-too-large) because its timeout
 admitted 1,024 slow transfers a second. Doubling both keeps that rate at 512. A commit window of 640 gave 97%, and more late receipts.
 
+At first, the model delivered the last bytes of a whole window at one virtual instant. The order of goroutines then decided which admissions found room in the commit window:
+with commits of 50 ms and 120 ms of transit, 207 runs under the race detector gave 91.3% to 96.3%, and one other run fell below 90%. Now they arrive 1 ns apart, and every run gives 94.3%.
+No spacing from 1 ns to 80 µs gives less than 94.2% at transit times of 0, 60, 100, 110, 120 and 130 ms.
+
 ## Wrong guesses, and what was not built
 
 - **Raft's packets do not matter.** Counted by port in a round of 40,000, meters sent and received 2.45 million packets, the shard's peers 105,000, and the coordinator 366,000 in 133 s. The last two follow

@@ -58,7 +58,7 @@ func check(err error) {
 func newMachine() *machine.Machine[*state] {
 	return machine.New(machine.Definition[*state]{
 		NewState: func() *state { return new(state) }, Commands: []machine.Command[*state]{new(addDeal)},
-		RetainsEntry: func(machine.Command[*state]) bool { return true },
+		CopiesEntry: func(machine.Command[*state]) bool { return true },
 	}, func(*state) {})
 }
 

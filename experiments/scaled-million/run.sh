@@ -1,18 +1,20 @@
 #!/bin/sh
-# Usage: experiments/scaled-million/run.sh OUTPUT_DIRECTORY [PACKETS_PER_SECOND]
+# Usage: experiments/scaled-million/run.sh OUTPUT_DIRECTORY [MBIT_PER_SECOND [METER_COUNT]]
 #
 # Runs a fortieth of a million meters on four cores, with a fortieth of the servers' rates and limits, so that every phase takes its real time.
-# A policer in a new network namespace drops the meters' packets above the given rate. It needs root and nft. With WITHOUT_TASK=1 the
-# meters start without a task, and so connect at once. journal/spread-arrivals.md has the results.
+# A METER_COUNT of 7500 is a fortieth of scenarios/fleet.toml. In a new network namespace, the traffic between meters and shards passes one
+# queue, in which each packet counts 5,000 bytes more. The default rate is a fortieth of three servers' 120,000 packets or 600 MB a second.
+# It needs root and tc. With WITHOUT_TASK=1 the meters start without a task, and so connect at once. journal/spread-arrivals.md has the results.
 set -eu
 mkdir -p "$1"
-directory=$(realpath "$1") packet_rate=${2:-9000}
+directory=$(realpath "$1") network_rate=${2:-360} meter_count=${3:-25000}
 cd "$(dirname "$0")/../.."
 . experiments/soak/overlay.sh
 
-replace_constants protocol/policy/arrival.go ShardArrivalRate=150 'heldMeterCount, heldArrivalRate=1000, 300'
+replace_constants protocol/policy/arrival.go ShardArrivalRate=300 'heldMeterCount, heldArrivalRate=1000, 375'
 replace_constants server/httpapi/waiting.go uploadReturnRate=50 slowUploadRate=75
 replace_constants server/httpapi/parking.go 'resumeRate, resumeBurstCount, maxResumeCount=88, 1, 3'
+replace_constants server/httpapi/congestion.go minAdmissionRate=6 congestedHandshakeCount=4 baselineSampleCount=4
 replace_constants server/config.go defaultMaxConnectionCount=500
 # All meters share 200 source addresses, whose shares of so few connections differ by chance.
 replace_text server/httpapi/admission.go 's|(MaxActiveCount =) 6000|\1 200|' 's|(minActiveReserve =) 3000|\1 150|' 's|(RefusalShare =) 32|\1 8|' \
@@ -23,13 +25,5 @@ fi
 write_overlay
 go build -overlay "$directory/overlay.json" -o "$directory/blindcohort" ./cmd/blindcohort
 
-cat >"$directory/policer.nft" <<RULES
-table ip policer { chain input { type filter hook input priority 0
-	ip saddr 127.0.0.1 ip daddr 127.0.0.1 accept
-	counter limit rate over $packet_rate/second burst $((packet_rate / 20)) packets counter drop
-}; }
-RULES
-TMPDIR=$directory unshare -n sh -ec 'ip link set lo up mtu 60000
-	nft -f "$0/policer.nft"
-	"$0/blindcohort" simulate experiments/scaled-million/scaled.toml --report "$0/report.json"
-	nft list table ip policer' "$directory"
+sed "s/25_000/$meter_count/" experiments/scaled-million/scaled.toml >"$directory/scaled.toml"
+TMPDIR=$directory unshare -n experiments/scaled-million/simulate.sh "$directory" "$network_rate"

@@ -63,6 +63,13 @@ func (l idleLock) sleepUnlocked(ctx context.Context, duration time.Duration) err
 	return ctxtime.Sleep(ctx, duration)
 }
 
+// waitUnlocked releases the lock until ctx is done.
+func (l idleLock) waitUnlocked(ctx context.Context) {
+	l.unlock()
+	defer l.lock()
+	<-ctx.Done()
+}
+
 // yieldToHandler is the [client.Request.OnIdle] of the lock's holder.
 func (l idleLock) yieldToHandler(context.Context) {
 	l.unlock()

@@ -37,7 +37,7 @@ func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
 
 func TestTurnsStartInTheOrderOfTheirPositions(t *testing.T) {
 	const transferTime, window = 1000 * time.Second, 8 * time.Minute
-	for turnPosition, expected := range map[float64]time.Duration{0: 0, 0.1: 0, 0.25: 130 * time.Second, 0.375: 255 * time.Second} {
+	for turnPosition, expected := range map[float64]time.Duration{0: 0, 0.1: 0, 0.25: 65 * time.Second, 0.5: 190 * time.Second} {
 		if actual := computeTurnDelay(transferTime, window, turnPosition); actual != expected {
 			t.Errorf("the delay at position %g is %v, expected %v", turnPosition, actual, expected)
 		}
@@ -65,7 +65,7 @@ func TestTurnsNeedALongWindowAndAUsableLink(t *testing.T) {
 		{8 * time.Minute, 8 * time.Minute, linkSuffices},
 		{9 * time.Minute, 8 * time.Minute, linkHasTurn},
 		{6 * time.Minute, 5 * time.Minute, linkTooSlow},
-		{time.Hour, 8 * time.Minute, linkTooSlow},
+		{61 * time.Minute, 8 * time.Minute, linkTooSlow},
 	} {
 		if actual := classifyLink(test.transferTime, test.window, 0); actual != test.expected {
 			t.Errorf("the verdict for %v in a window of %v is %d, expected %d", test.transferTime, test.window, actual, test.expected)

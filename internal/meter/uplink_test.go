@@ -32,7 +32,7 @@ func newTestTLS(t *testing.T) (serverTLS, clientTLS *tls.Config) {
 	return node.NewPublicTLS(), issuer.GetTrust().NewClientTLS()
 }
 
-// newSlowSession returns a session whose server reads bytesPerSecond, and closes the connection after transferTime.
+// newSlowSession returns a session whose server reads bytesPerSecond, and whose connection closes after transferTime.
 func newSlowSession(t *testing.T, bytesPerSecond int64, transferTime time.Duration) *client.Session {
 	serverTLS, clientTLS := newTestTLS(t)
 	network := nettest.NewNetwork(0)
@@ -43,6 +43,7 @@ func newSlowSession(t *testing.T, bytesPerSecond int64, transferTime time.Durati
 			for end := time.Now().Add(transferTime); time.Now().Before(end); time.Sleep(time.Second) {
 				_, _ = io.CopyN(io.Discard, conn, bytesPerSecond)
 			}
+			time.Sleep(time.Second) // the client's side closes first, because the network accepts any number of bytes for a closed server
 		}
 	}()
 	dial := func(ctx context.Context, address string) (net.Conn, error) {

@@ -23,7 +23,7 @@ const (
 	verifierInterval = 250 * time.Millisecond
 	maxStartDelay    = time.Minute
 	// The time between two downloads during the uploads is minRecordInterval, or the time so far divided by
-	// recordIntervalDivisor if that is longer. Uploads close only after a longer stall, so little remains for the seal.
+	// recordIntervalDivisor if that is longer.
 	minRecordInterval     = time.Second
 	recordIntervalDivisor = 20
 )
@@ -83,16 +83,18 @@ func (p *participation) serveAsVerifier(ctx context.Context) error {
 
 	// The watcher cancels the work as soon as it is no longer needed.
 	tasks, ctx := errgroup.WithContext(ctx)
-	uploading, endUploads := context.WithCancel(ctx)
+	summing, endSum := context.WithCancel(ctx)
+	defer endSum()
+	uploading, endUploads := context.WithCancel(summing)
 	defer endUploads()
 	opened := make(chan struct{})
 	tasks.Go(func() error {
-		return p.watchRange(ctx, coordinator, onIdle, sync.OnceFunc(func() { close(opened) }), endUploads)
+		return p.watchRange(ctx, coordinator, onIdle, sync.OnceFunc(func() { close(opened) }), endUploads, endSum)
 	})
 	tasks.Go(func() error {
 		select {
 		case <-opened:
-			return cmp.Or(p.attestRange(ctx, uploading, vote, rank < protocol.PromptVerifierCount, startDelay), errRangeAttested)
+			return cmp.Or(p.attestRange(ctx, summing, uploading, vote, rank < protocol.PromptVerifierCount, startDelay), errRangeAttested)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -132,9 +134,9 @@ func (p *participation) isAttestationExpired() bool {
 	return !hasJoined && p.stopIfExpired()
 }
 
-// watchRange calls openUploads once uploads have opened, and endUploads once they are sealed. It returns
+// watchRange calls openUploads once uploads have opened, endUploads at the seal, and endSum in the attest phase. It returns
 // errRangeAttested when the range has its quorum.
-func (p *participation) watchRange(ctx context.Context, coordinator *client.Session, onIdle func(context.Context), openUploads, endUploads func()) error {
+func (p *participation) watchRange(ctx context.Context, coordinator *client.Session, onIdle func(context.Context), openUploads, endUploads, endSum func()) error {
 	for revision := uint64(0); ; {
 		request := client.Request{Route: protocol.RouteRangeProgress, Arguments: []any{p.round.ID, revision, p.role.RangeIndex}, OnIdle: onIdle}
 		progress, err := device.PollProgress(ctx, coordinator, request, revision)
@@ -146,6 +148,9 @@ func (p *participation) watchRange(ctx context.Context, coordinator *client.Sess
 			if p.role.RangeIndex >= len(progress.Attested) || progress.Attested[p.role.RangeIndex] {
 				return errRangeAttested
 			}
+			endSum()
+		}
+		if progress.Phase >= protocol.PhaseSeal {
 			endUploads()
 		}
 		if progress.Phase >= protocol.PhaseUpload {
@@ -154,8 +159,9 @@ func (p *participation) watchRange(ctx context.Context, coordinator *client.Sess
 	}
 }
 
-// attestRange verifies the range and signs its summary. The context uploading, a child of ctx, is done at the seal.
-func (p *participation) attestRange(ctx, uploading context.Context, vote protocol.Vote, isPrompt bool, startDelay time.Duration) error {
+// attestRange verifies the range and signs its summary. The contexts summing and uploading, which derive from
+// ctx, are done in the attest phase and at the seal.
+func (p *participation) attestRange(ctx, summing, uploading context.Context, vote protocol.Vote, isPrompt bool, startDelay time.Duration) error {
 	p.attesting.lock()
 	defer p.attesting.unlock()
 	download, err := p.newRangeDownload(vote)
@@ -167,24 +173,18 @@ func (p *participation) attestRange(ctx, uploading context.Context, vote protoco
 		if err := download.followUploads(uploading); err != nil {
 			return err
 		}
-	}
-	p.attesting.unlock()
-	<-uploading.Done()
-	p.attesting.lock()
-	if err := p.attesting.sleepUnlocked(ctx, startDelay); err != nil {
-		return err
-	}
-	// One answer must come from a sealed replica, even if every meter of the range has a record.
-	for isComplete := false; !isComplete; isComplete = download.verifier.IsComplete() {
-		if p.isAttestationExpired() {
-			return nil
-		}
-		if _, err := download.addPage(ctx, protocol.RouteRange); err != nil {
+		// The remainder overlaps with the coordinator's sum. If the shard is unreachable, the attest phase waits for it too.
+		p.attesting.waitUnlocked(uploading)
+		if err := download.addSealedPages(ctx); err != nil && !errors.Is(err, client.ErrUnreachable) {
 			return err
 		}
 	}
-	if p.isAttestationExpired() {
-		return nil
+	p.attesting.waitUnlocked(summing)
+	if err := p.attesting.sleepUnlocked(ctx, startDelay); err != nil {
+		return err
+	}
+	if err := download.addSealedPages(ctx); err != nil || p.isAttestationExpired() {
+		return err
 	}
 	var attestation protocol.Attestation
 	err = p.device.Compute(ctx, device.VerifyRange, func() error {
@@ -213,6 +213,7 @@ type rangeDownload struct {
 	shard    *client.Session // of the range, which need not be the meter's
 	vote     protocol.Vote
 	verifier *protocol.RangeVerifier
+	isFinal  bool // a sealed replica has completed the range
 }
 
 func (p *participation) newRangeDownload(vote protocol.Vote) (_ *rangeDownload, err error) {
@@ -237,6 +238,18 @@ func (d *rangeDownload) followUploads(uploading context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// addSealedPages completes the range, unless the task expires. One answer must come from a sealed replica, even if every
+// meter of the range has a record.
+func (d *rangeDownload) addSealedPages(ctx context.Context) error {
+	for !d.isFinal && !d.isAttestationExpired() {
+		if _, err := d.addPage(ctx, protocol.RouteRange); err != nil {
+			return err
+		}
+		d.isFinal = d.verifier.IsComplete()
+	}
+	return nil
 }
 
 // addPage fetches and verifies one page, and returns the number of its entries.

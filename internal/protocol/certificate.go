@@ -57,16 +57,7 @@ func (m *Membership) VerifyCertification(certificateDigest wire.Digest, signatur
 	if len(signatures) != policy.Quorum {
 		return fmt.Errorf("signature count is %d, expected %d", len(signatures), policy.Quorum)
 	}
-	signers := make(meterSet, len(signatures))
-	for _, signed := range signatures {
-		if err := m.VerifyMember(signed.MemberIndex, certificateDigest, signed.Signature); err != nil {
-			return err
-		}
-		if err := signers.add(m.Members.Tickets[signed.MemberIndex].Vote.Credential.MeterID); err != nil {
-			return err
-		}
-	}
-	return nil
+	return m.verifyDistinctMembers(certificateDigest, signatures)
 }
 
 // RoundKey is what a meter needs in order to encrypt.

@@ -23,7 +23,7 @@ type CheckIn struct {
 }
 
 // MinTurnWindow is the shortest upload window in which the meters of a congested link take turns. Their uploads keep the
-// phase open for the whole window, so the default schedule has a shorter one.
+// phase open for at least the whole window, so the default schedule has a shorter one.
 const MinTurnWindow = 6 * time.Minute
 
 // The flags of an encoded [CheckIn]. Released logs have only the first.

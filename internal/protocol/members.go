@@ -56,13 +56,42 @@ func (m *Membership) VerifyTickets() error {
 
 // VerifyMember checks that the member with the given index signed digest.
 func (m *Membership) VerifyMember(memberIndex int, digest wire.Digest, signature identity.Signature) error {
-	if memberIndex < 0 || memberIndex >= lattice.CommitteeSize {
+	if !isMemberIndex(memberIndex) {
 		return Errorf(Malformed, "member index %d is not below %d", memberIndex, lattice.CommitteeSize)
 	}
 	if !m.Members.Tickets[memberIndex].Vote.Credential.SigningKey.Verify(digest, signature) {
 		return Errorf(Unauthorized, "signature of member %d is invalid", memberIndex)
 	}
 	return nil
+}
+
+func isMemberIndex(index int) bool { return index >= 0 && index < lattice.CommitteeSize }
+
+// verifyDistinctMembers is [Membership.VerifyMember] for all signatures, in one batch. The members must be distinct meters.
+func (m *Membership) verifyDistinctMembers(digest wire.Digest, signatures []MemberSignature) error {
+	areValid, signers := m.verifyMemberBatch(digest, signatures), make(meterSet, len(signatures))
+	for _, signed := range signatures {
+		if !areValid { // finds the member to name
+			if err := m.VerifyMember(signed.MemberIndex, digest, signed.Signature); err != nil {
+				return err
+			}
+		}
+		if err := signers.add(m.Members.Tickets[signed.MemberIndex].Vote.Credential.MeterID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Membership) verifyMemberBatch(digest wire.Digest, signatures []MemberSignature) bool {
+	var batch identity.Batch
+	for _, signed := range signatures {
+		if !isMemberIndex(signed.MemberIndex) {
+			return false
+		}
+		batch.Add(m.Members.Tickets[signed.MemberIndex].Vote.Credential.SigningKey, digest, signed.Signature)
+	}
+	return batch.Verify()
 }
 
 // HashSender binds a label to the members and to one of them.

@@ -159,7 +159,8 @@ func Open(config Config) (*Node, error) {
 // fails or the replica stops, and closes the connection.
 func (n *Node) ServeConn(connection net.Conn) { n.transport.Serve(connection) }
 
-// Propose replicates the concatenation of parts, which it does not retain. It returns the verdict of
+// Propose replicates the concatenation of parts. It retains a single part, which the caller must not modify
+// afterwards, and copies several. It returns the verdict of
 // StateMachine.Apply once the command is durable on a majority and applied on this replica. After
 // ErrUnavailable, ErrOverloaded or the end of ctx, the command may or may not take effect later. After an
 // error of StateMachine.CheckCommand it does not.
@@ -176,11 +177,18 @@ func (n *Node) Propose(ctx context.Context, parts ...[]byte) error {
 		return fmt.Errorf("%w: %d bytes of proposals are pending", ErrOverloaded, total-size)
 	}
 	checksum := core.ChecksumCommand(parts...)
-	command := bytes.Join(parts, nil)
+	command := joinParts(parts)
 	if err := n.config.StateMachine.CheckCommand(command); err != nil {
 		return err
 	}
 	return n.runRequest(ctx, func() uint64 { return n.core.Propose(command, checksum) })
+}
+
+func joinParts(parts [][]byte) []byte {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return bytes.Join(parts, nil)
 }
 
 // Barrier returns once this replica has applied every command that was committed before the call.

@@ -38,11 +38,12 @@ func TuneRuntime(config *Config) {
 	}
 }
 
-// followLiveMemory raises the memory limit above budget while a larger roster leaves too little room for garbage. It never returns.
+// followLiveMemory raises the memory limit above budget while a larger roster leaves too little room for garbage. The limit
+// also covers fragmentation and the runtime's metadata, which take much of that room. It never returns.
 func followLiveMemory(budget int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for range time.Tick(time.Second) {
 		metrics.Read(samples)
-		debug.SetMemoryLimit(max(budget, int64(samples[0].Value.Uint64()*3/2+samples[1].Value.Uint64())))
+		debug.SetMemoryLimit(max(budget, int64(samples[0].Value.Uint64()*2+samples[1].Value.Uint64())))
 	}
 }

@@ -14,6 +14,7 @@ import time
 from harness import SMALL_PLAN, Cluster, format_summary, log_event, require_value, wait_until
 
 METER_COUNT = 560
+FIRST_RELEASE_COUNT = METER_COUNT * 65 // 100  # below the minimum upload fraction, so the uploads cannot close before the fault
 LOST_RECEIPT_COUNT = 30  # few enough that the other uploads reach the minimum fraction
 
 
@@ -23,12 +24,13 @@ def wait_for_receipts(cluster: Cluster, receipt_count: int) -> None:
     log_event(f"{status['receipt_count']} of {status['roster_count']} receipts")
 
 
-def release_uploads(cluster: Cluster) -> None:
-    """Returns while the released meters are uploading."""
+def release_uploads(cluster: Cluster, receipt_count: int) -> None:
+    """Returns once some further meters have receipts, and just after the release of the last ones."""
+    cluster.set_barrier("commitment", FIRST_RELEASE_COUNT)
+    min_count = receipt_count + random.randrange(1, (FIRST_RELEASE_COUNT - receipt_count) // 2)
+    status = require_value(cluster.wait_for_phase("upload", predicate=lambda status: status["receipt_count"] >= min_count))
     cluster.set_barrier()
-    time.sleep(random.uniform(0.3, 1))
-    status = require_value(cluster.get_status())
-    log_event(f"the fault starts in phase {status['phase']}, with {status['receipt_count']} receipts")
+    log_event(f"the fault starts at {status['receipt_count']} of {status['roster_count']} receipts")
 
 
 def restore_old_disks(cluster: Cluster, third_disk: str, copied_receipt_count: int) -> None:
@@ -59,11 +61,11 @@ def run_round(cluster: Cluster, fault: str) -> None:
     if name == "old_disks":
         restore_old_disks(cluster, third_disk, receipt_count)
     elif name == "power_cut":
-        release_uploads(cluster)
+        release_uploads(cluster, receipt_count)
         cluster.cut_power(servers)
     elif name == "kill_leaders":
         servers = [require_value(cluster.find_group_leader(group)) for group in cluster.members]
-        release_uploads(cluster)
+        release_uploads(cluster, receipt_count)
         for server in servers:
             cluster.kill_server(server)
         time.sleep(5)

@@ -11,6 +11,7 @@ const WAIT_MS = 20_000;
 /** The coordinator waits only briefly for the meters of a silent replica to upload elsewhere. */
 const KEY_WAIT_MS = 3_000;
 const NONCE_SIZE = 32;
+const MAX_BUNDLE_SIZE = 4 << 20;
 const POLL_DELAY_MS = 200;
 /** How often replicas may lack the announced task or bundle before the announcement counts as false. */
 const MAX_UNAVAILABLE_COUNT = 6;
@@ -18,6 +19,11 @@ const MAX_UNAVAILABLE_COUNT = 6;
 export interface Cursor {
   round: bigint;
   phase: number;
+}
+
+export interface PollAnswer {
+  announcement: Announcement;
+  bundle: Bundle | null;
 }
 
 export interface KeyOffer {
@@ -66,14 +72,28 @@ export class Api {
 
   /** Returns the first announcement that is not before `cursor`. */
   async waitForCursor(cursor: Cursor): Promise<Announcement> {
+    return (await this.waitForAnnouncement(cursor)).announcement;
+  }
+
+  /** Like `waitForCursor`. With `storedBundle`, the meter's shard may attach a newer bundle, which is not checked yet. */
+  async waitForAnnouncement(cursor: Cursor, storedBundle?: string): Promise<PollAnswer> {
     const path = `/announcement/${cursor.round}/${cursor.phase}`;
     for (;;) {
-      const announcement = await this.group.retryRequests(async (send) => {
-        const response = decodeMessage(Announcement, await send({ method: "GET", path, waitMs: WAIT_MS }));
-        checkAnnouncement(response);
-        return response;
+      const answer = await this.group.retryRequests(async (send) => {
+        const headers: Buffer[] = [];
+        const body = await send({
+          method: "GET",
+          path,
+          waitMs: WAIT_MS,
+          ...(storedBundle &&
+            this.getShardAddresses().length > 0 && { storedBundle, maxResponseSize: MAX_BUNDLE_SIZE }),
+          onAnnouncement: (encoded) => headers.push(encoded),
+        });
+        const announcement = decodeMessage(Announcement, headers.at(0) ?? body);
+        checkAnnouncement(announcement);
+        return { announcement, bundle: headers.length > 0 ? decodeMessage(Bundle, body) : null };
       });
-      if (!isBefore(announcement, cursor)) return announcement;
+      if (!isBefore(answer.announcement, cursor)) return answer;
       await this.delayPoll();
     }
   }
@@ -91,7 +111,7 @@ export class Api {
   }
 
   fetchBundle(round: bigint): Promise<Bundle | null> {
-    return this.fetchAnnounced(Bundle, `/bundle/after/${round - 1n}`, 4 << 20);
+    return this.fetchAnnounced(Bundle, `/bundle/after/${round - 1n}`, MAX_BUNDLE_SIZE);
   }
 
   /** Waits for the upload phase. Throws a FinalStatusError with status 410 if that has ended. */

@@ -71,6 +71,14 @@ export function computeTaskId(task: Task): Buffer {
   return hashTask({ ...task, keyring: EMPTY_KEYRING });
 }
 
+/** Returns the value of the `Stored-Bundle` header. */
+export function formatStoredBundle(task: Task, bundle: Bundle | null): string {
+  const firstVersion = BigInt(task.policy.sequence) << 32n;
+  if (bundle === null || bundle.version < firstVersion) return `${firstVersion}-0`;
+  const digest = computeSha256(Bundle.encode(bundle).subarray(8));
+  return `${bundle.version}-${digest.readBigUInt64BE().toString(16)}`;
+}
+
 export function hashBundle(bundle: Bundle): Buffer {
   return computeHash("bundle", Bundle.encode(bundle));
 }

@@ -1,7 +1,7 @@
 // The steps of a round (docs/spec/wire/meter.md, "A round").
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Api, isBefore } from "./api.js";
+import { Api, isBefore, type PollAnswer } from "./api.js";
 import { chargeEncryption } from "./budget.js";
 import {
   checkBundle,
@@ -13,7 +13,7 @@ import {
   verifyRoundKey,
 } from "./checks.js";
 import { encryptCounts } from "./counts.js";
-import { hashBundle, hashCountContext, hashTask, type RoundContext } from "./digests.js";
+import { formatStoredBundle, hashBundle, hashCountContext, hashTask, type RoundContext } from "./digests.js";
 import {
   addNoise,
   computeHeader,
@@ -136,13 +136,18 @@ export class Meter {
       this.options.log(`waiting for a round after ${lastRound}`);
       const version = this.storage.state.bundle?.version ?? 0n;
       const minRound = version > lastRound ? version : lastRound + 1n;
-      const announcement = await this.api.waitForCursor({ round: minRound, phase: Phase.idle });
+      const { task: storedTask, bundle: storedBundle } = this.storage.state;
+      const answer = await this.api.waitForAnnouncement(
+        { round: minRound, phase: Phase.idle },
+        storedTask === null ? undefined : formatStoredBundle(storedTask, storedBundle),
+      );
+      const { announcement } = answer;
       const { round, phase } = announcement;
       const shardIndex = this.computeShardIndex(announcement);
       // An announcement is not signed, so the meter skips a round only if it has that round's bundle.
       const task = await this.synchronizeTask(announcement);
       if (task !== null) this.api.selectShard(announcement, shardIndex, task);
-      const bundle = task && (await this.synchronizeBundle({ task, round }, announcement.bundleDigest));
+      const bundle = task && (await this.synchronizeBundle({ task, round }, answer));
       if (task === null || bundle === null) {
         await this.api.delayPoll();
         continue;
@@ -201,14 +206,14 @@ export class Meter {
   }
 
   /** Step 3. Returns null if the announcement is out of date or the download is damaged. */
-  private async synchronizeBundle(context: RoundContext, digest: Buffer): Promise<Bundle | null> {
+  private async synchronizeBundle(context: RoundContext, answer: PollAnswer): Promise<Bundle | null> {
     checkRoundId(context);
     const stored = this.storage.state.bundle;
     if (stored?.version === context.round) return stored;
     checkVersionTime(context);
-    const bundle = await this.api.fetchBundle(context.round);
+    const bundle = answer.bundle ?? (await this.api.fetchBundle(context.round));
     if (bundle?.version !== context.round) return null;
-    if (!hashBundle(bundle).equals(digest)) {
+    if (!hashBundle(bundle).equals(answer.announcement.bundleDigest)) {
       this.options.log(`discarding bundle ${bundle.version}, which does not have the announced digest`);
       this.api.switchReplica();
       return null;

@@ -67,6 +67,7 @@ export class ReplicaGroup {
     let outageStartMs = Infinity;
     let queueTimeoutMs = INITIAL_QUEUE_TIMEOUT_MS;
     let deferralStartMs = Infinity;
+    let hasFollowed = false;
     for (let failureCount = 1; ; failureCount++) {
       const address = this.addresses[this.replicaIndex % this.addresses.length];
       let requestQueueTimeoutMs = Infinity;
@@ -102,7 +103,11 @@ export class ReplicaGroup {
         if (isSlow) queueTimeoutMs *= 2;
         deferralStartMs = isDeferral && !isSlow ? Math.min(deferralStartMs, nowMs) : Infinity;
         const keepsReplica = (isDeferral && !isSlow) || (failure.kind === "broken" && failureCount % 3 !== 0);
-        if (!keepsReplica) this.replicaIndex++;
+        // Only the first recommendation counts, so that two replicas cannot keep the meter from a third.
+        if (!hasFollowed && failure.nextAddress !== address && this.addresses.includes(failure.nextAddress)) {
+          this.replicaIndex = this.addresses.indexOf(failure.nextAddress);
+          hasFollowed = true;
+        } else if (!keepsReplica) this.replicaIndex++;
         if (failure.kind === "timeout") timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
         const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), MAX_BACKOFF_MS);
         await sleep(failure.retryAfterMs + randomInt(backoffMs / 2, backoffMs), undefined, { signal });

@@ -1,6 +1,6 @@
 // One HTTPS request, and the classification of its failures (docs/spec/wire/http.md).
 import { X509Certificate } from "node:crypto";
-import type { ClientRequest } from "node:http";
+import type { ClientRequest, IncomingHttpHeaders } from "node:http";
 import { Agent, request } from "node:https";
 import { TLSSocket } from "node:tls";
 import { checkCondition } from "./errors.js";
@@ -9,6 +9,7 @@ import type { Keyring } from "./messages.js";
 
 /** The wire version, with which every path starts. */
 const PATH_PREFIX = "/v5";
+const RESEND_PROTOCOLS = ["blindcohort-resend", "http/1.1"];
 
 export interface Request {
   method: "GET" | "POST" | "PUT";
@@ -20,10 +21,16 @@ export interface Request {
   queueTimeoutMs?: number;
   /** The encoded receipt that a poll presents. */
   receipt?: Buffer;
+  /** Marks a request of an upload that has reached step 5 before, so that it does not queue again. */
+  isResend?: boolean;
   /** Default: 64 KiB. */
   maxResponseSize?: number;
   /** Receives the `Replica-Nonce` header of a 200 response. */
   onNonce?: (nonce: Buffer) => void;
+  /** The `Stored-Bundle` header of a poll. */
+  storedBundle?: string;
+  /** Receives the `Announcement` header of a 200 response, whose body is then the bundle. */
+  onAnnouncement?: (announcement: Buffer) => void;
 }
 
 /** Sends `request` to `address` and returns the body of a 200 response. */
@@ -44,16 +51,27 @@ export class RetryableError extends Error {
     message: string,
     readonly kind: "unavailable" | "timeout" | "broken" | "overloaded" | "queued",
     readonly retryAfterMs = 0,
+    /** The `Next-Replica` header, which may name an address that the meter must not dial. */
+    readonly nextAddress = "",
   ) {
     super(message);
   }
 }
 
-export function classifyStatus(description: string, status: number, retryAfter: string | undefined): Error {
+export function classifyStatus(
+  description: string,
+  status: number,
+  headers: IncomingHttpHeaders = {},
+): Error {
   const message = `${description}: status ${status}`;
   if (status === 429)
-    return new RetryableError(message, "overloaded", 1000 * Math.min(Number(retryAfter) || 1, 60));
-  return status >= 500 ? new RetryableError(message, "unavailable") : new FinalStatusError(message, status);
+    return new RetryableError(
+      message,
+      "overloaded",
+      1000 * Math.min(Number(headers["retry-after"]) || 1, 60),
+    );
+  if (status < 500) return new FinalStatusError(message, status);
+  return new RetryableError(message, "unavailable", 0, headers["next-replica"]?.toString());
 }
 
 /** Calls `onTimeout` once status 102 has continued for `timeoutMs` plus the time that it took to receive the first. */
@@ -88,6 +106,9 @@ export function createHttpsTransport(
       body,
       receipt,
       onNonce,
+      storedBundle,
+      onAnnouncement,
+      isResend,
       waitMs = 0,
       queueTimeoutMs = Infinity,
       maxResponseSize = 64 << 10,
@@ -100,10 +121,19 @@ export function createHttpsTransport(
         "Wait-Ms": waitMs,
         ...(body && { "Content-Length": body.length }),
         ...(receipt && { Receipt: receipt.toString("base64") }),
+        ...(isResend && { Resend: 1 }),
+        ...(storedBundle && { "Stored-Bundle": storedBundle }),
       };
       const timeout = waitMs + inactivityTimeoutMs;
       const url = `https://${address}${PATH_PREFIX}${path}`;
-      const outgoing = request(url, { agent, method, headers, timeout, signal });
+      const outgoing = request(url, {
+        agent,
+        method,
+        headers,
+        timeout,
+        signal,
+        ...(isResend && { ALPNProtocols: RESEND_PROTOCOLS }),
+      });
       let isConnected = false;
       const abortRequest = (reason: string, kind: RetryableError["kind"]) => {
         reject(new RetryableError(`${description}: ${reason}`, kind));
@@ -148,11 +178,13 @@ export function createHttpsTransport(
           const content = Buffer.concat(chunks);
           const nonce = response.headers["replica-nonce"];
           if (response.statusCode === 200 && typeof nonce === "string") onNonce?.(Buffer.from(nonce, "hex"));
+          const { announcement } = response.headers;
+          if (response.statusCode === 200 && typeof announcement === "string")
+            onAnnouncement?.(Buffer.from(announcement, "base64"));
           if (response.statusCode === 200) resolve(content);
           else if (response.statusCode === 404 && content.toString().trim() === "404 page not found")
             reject(new RetryableError(`${description}: upgrade blindcohort on the server`, "unavailable"));
-          else
-            reject(classifyStatus(description, response.statusCode ?? 500, response.headers["retry-after"]));
+          else reject(classifyStatus(description, response.statusCode ?? 500, response.headers));
         });
       });
     });

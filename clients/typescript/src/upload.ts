@@ -48,6 +48,8 @@ export class Uploader {
   /** By `replica_nonce`, in hexadecimal. */
   private readonly exchanges = new Map<string, Exchange>();
   private prover: Prover | null = null;
+  /** Whether step 5 has started at any replica. */
+  private wasAdmitted = false;
   /** The status that ended all proving. */
   private refusal: FinalStatusError | null = null;
 
@@ -202,7 +204,9 @@ export class Uploader {
       value.toString("hex"),
     );
     const path = `/rounds/${round}/ciphertexts/${meterId}/${hashHex}/${seedHex}/${offset}`;
-    return this.verifyStatus(await send({ method: "PUT", path, body: content.subarray(offset) }));
+    const response = send({ method: "PUT", path, body: content.subarray(offset) });
+    this.wasAdmitted = true;
+    return this.verifyStatus(await response);
   }
 
   /** Asks for the outcome once uploads have closed, because an earlier attempt may have succeeded. */
@@ -218,7 +222,9 @@ export class Uploader {
   /** Retries `sendRequests`, and ends the upload if they show that no receipt will come. */
   private async requestOutcome<T>(sendRequests: (send: Send) => Promise<T>): Promise<T> {
     try {
-      return await this.api.retryRequests(sendRequests);
+      return await this.api.retryRequests((send) =>
+        sendRequests((request) => send({ ...request, isResend: this.wasAdmitted })),
+      );
     } catch (error) {
       if (!isExclusion(error)) throw error;
       this.storage.saveState({ pendingUpload: null });

@@ -4,15 +4,16 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { computeBudget, computeCost, computeFailureBudget, computeFailureCost } from "../src/budget.js";
 import { runEnroll } from "../src/commands.js";
+import { formatStoredBundle } from "../src/digests.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus, type Request } from "../src/transport.js";
-import { crash, createStateDirectory, roundTimeMs, runMeter } from "./scripted-round.js";
+import { crash, createStateDirectory, getDefaultResponse, roundTimeMs, runMeter } from "./scripted-round.js";
 import { applyEdit, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 test("without an update, the meter saves its charge and witness before it sends, and resends the same record after a crash", async (t) => {
   const directory = createStateDirectory(t);
   const records: unknown[] = [];
-  for (const failure of [crash, classifyStatus("record", 410, undefined)]) {
+  for (const failure of [crash, classifyStatus("record", 410)]) {
     const outcome = runMeter(directory, ({ path, body }) => {
       if (!path.endsWith("/records")) return null;
       const { spent, spentDelta, pendingUpload } = Storage.open(directory).state;
@@ -140,6 +141,24 @@ test("a bundle without the announced digest is fetched again from another replic
   });
   await assert.rejects(outcome, crash);
   assert.equal(Storage.open(directory).state.bundle, null);
+});
+
+test("a bundle that comes with the announcement is checked, and is not fetched", async (t) => {
+  const directory = createStateDirectory(t);
+  const damaged = decodeHex(roundVectors.bundle);
+  damaged[11] ^= 2; // the step
+  const bundles = [damaged, damaged, decodeHex(roundVectors.bundle)];
+  const sources: string[] = [];
+  const outcome = runMeter(directory, (request) => {
+    if (request.path.endsWith("/check-ins")) throw crash;
+    if (request.storedBundle === undefined && !request.path.startsWith("/bundle/")) return null;
+    if (request.storedBundle !== undefined) request.onAnnouncement?.(getDefaultResponse(request));
+    return bundles[sources.push(request.storedBundle ?? "fetch") - 1];
+  });
+  await assert.rejects(outcome, crash);
+  const withoutBundle = `${(round >> 32n) << 32n}-0`;
+  assert.deepEqual(sources, ["fetch", withoutBundle, withoutBundle]);
+  assert.equal(formatStoredBundle(task, Storage.open(directory).state.bundle), roundVectors.storedBundle);
 });
 
 test("state of version 1 keeps its keys and its budget, and its pending upload is not sent", async (t) => {

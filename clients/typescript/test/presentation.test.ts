@@ -64,7 +64,7 @@ test("the presentation ends once every replica of the shard has answered with a 
     if (!shard.includes(address))
       return encodeAnnouncement(addresses.length > shard.length ? round + 1n : round);
     addresses.push(address);
-    throw classifyStatus("announcement", 400, undefined);
+    throw classifyStatus("announcement", 400);
   }).presentReceipt();
   assert.deepEqual(addresses.toSorted(), shard.toSorted());
 });
@@ -74,7 +74,7 @@ test("a final status of some replicas does not end the presentation", async (t) 
   await createMeter(saveReceipt(t), (_, address) => {
     if (!shard.includes(address)) return encodeAnnouncement(round);
     if (address === shard[0] && ++lastReplicaPollCount === 2) return encodeAnnouncement(round + 1n);
-    throw classifyStatus("announcement", address === shard[0] ? 503 : 400, undefined);
+    throw classifyStatus("announcement", address === shard[0] ? 503 : 400);
   }).presentReceipt();
   assert.equal(lastReplicaPollCount, 2);
 });

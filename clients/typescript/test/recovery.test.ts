@@ -44,7 +44,7 @@ test("only an exclusion of the record ends the pending upload", async (t) => {
     ["/records", 400],
     ["/records", 421],
   ] as const) {
-    const failure = classifyStatus(route, status, undefined);
+    const failure = classifyStatus(route, status);
     const outcome = runMeter(directory, ({ path }) => {
       if (path.includes(route)) throw failure;
       return null;
@@ -87,7 +87,7 @@ for (const phase of [Phase.idle, Phase.seal]) {
     const falseRound = round + 1n;
     let pollCount = 0;
     const outcome = runMeter(createStateDirectory(t), (request, address) => {
-      if (request.path === `/bundle/after/${round}`) throw classifyStatus("bundle", 503, undefined);
+      if (request.path === `/bundle/after/${round}`) throw classifyStatus("bundle", 503);
       if (!request.path.startsWith("/announcement/") || pollCount++ > 0)
         return crashAtRecord(request, address);
       const directory = { coordinator: shard, shards: [shard] };
@@ -114,7 +114,7 @@ test("the meter returns to its configured servers when its shard stays unreachab
     else if (configuredPollCount < 2) {
       nowMs += 40_000;
       assert.ok(nowMs < 200_000, "the meter still dials only its shard");
-      throw classifyStatus("announcement", 503, undefined);
+      throw classifyStatus("announcement", 503);
     }
     return null;
   });
@@ -130,7 +130,7 @@ for (const suffix of ["/check-ins", "/key"]) {
       if (request.path.endsWith("/check-ins")) checkIns.add(request.body?.toString("hex"));
       if (!request.path.endsWith(suffix) || failureCount++ >= 4) return crashAtRecord(request, address);
       nowMs += 40_000;
-      throw classifyStatus(request.path, 503, undefined);
+      throw classifyStatus(request.path, 503);
     });
     await assert.rejects(outcome, crash);
     assert.equal(checkIns.size, 1, "number of distinct check-ins");
@@ -148,7 +148,7 @@ for (const suffix of [`/${Phase.checkIn}`, "/key", `/${Phase.upload}`, "/records
         return crashAtRecord(request, address);
       }
       nowMs += 40_000;
-      throw classifyStatus(request.path, 503, undefined);
+      throw classifyStatus(request.path, 503);
     });
     await assert.rejects(outcome, crash);
     assert.equal(configuredFailureCount, 1, "number of requests to the configured server after the outage");
@@ -160,7 +160,7 @@ test("the meter checks in at a shard that was added while it waited", async (t) 
   while (computePartition(credential.meterId, shards.length) === 0) shards.push([shard[1]]);
   const outcome = runMeter(createStateDirectory(t), (request, address) => {
     const { method, path } = request;
-    if (method === "POST" && address !== shard[1]) throw classifyStatus(path, 421, undefined);
+    if (method === "POST" && address !== shard[1]) throw classifyStatus(path, 421);
     if (!path.startsWith("/announcement/") || path.includes(`/${round + 1n}/`))
       return crashAtRecord(request, address);
     const phase = Number(path.split("/").at(-1));

@@ -31,7 +31,7 @@ export function createStateDirectory(t: TestContext, changes: Partial<State> = {
   return directory;
 }
 
-function getDefaultResponse({ path }: Request): Buffer {
+export function getDefaultResponse({ path }: Request): Buffer {
   if (path.startsWith(`/announcement/${round + 1n}/`)) throw new Error("waiting for the next round");
   if (path.startsWith("/announcement/")) {
     const phase = Number(path.split("/").at(-1));

@@ -5,7 +5,7 @@ import { createServer, get } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { ReplicaGroup } from "../src/replica-group.js";
-import { limitQueueTime, RetryableError, type Request } from "../src/transport.js";
+import { classifyStatus, limitQueueTime, RetryableError, type Request } from "../src/transport.js";
 
 /** Fails `failureCount` attempts, each after 20 s, and returns the queue timeout and the replica of every attempt. */
 async function listAttempts(t: TestContext, kind: RetryableError["kind"], failureCount: number, waitMs = 0) {
@@ -44,6 +44,32 @@ test("a queue timeout moves the request with twice the timeout, and is no outage
     timeouts: [30_000, 60_000, 120_000, 240_000],
     replicaIndexes: [0, 1, 2, 0],
   });
+});
+
+test("Next-Replica is followed once, and only to another address of the group", async () => {
+  const addresses = ["a.invalid:1", "b.invalid:1", "c.invalid:1"];
+  for (const [getNextAddress, expectedSteps] of [
+    [(index: number) => addresses[(index + 2) % 3], [0, 2, 0]],
+    [(index: number) => addresses[index], [0, 1, 2]],
+    [() => "device.home.invalid:80", [0, 1, 2]],
+  ] as const) {
+    const indexes: number[] = [];
+    const group = new ReplicaGroup(addresses, {
+      transport: (address) =>
+        indexes.push(addresses.indexOf(address)) > 2
+          ? Promise.resolve(Buffer.alloc(0))
+          : Promise.reject(
+              classifyStatus("request", 503, { "next-replica": getNextAddress(addresses.indexOf(address)) }),
+            ),
+      signal: AbortSignal.timeout(60_000),
+      log: () => undefined,
+    });
+    await group.retryRequests((send) => send({ method: "GET", path: "/" }));
+    assert.deepEqual(
+      indexes,
+      expectedSteps.map((step) => (indexes[0] + step) % 3),
+    );
+  }
 });
 
 test("the queue timeout starts at the first status 102, and grows by the time until then", async (t) => {

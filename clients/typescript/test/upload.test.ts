@@ -72,7 +72,7 @@ function encodeAdmission(offset = 0, columnSeed = seed): Buffer {
 }
 
 function createFailure(status: number): Error {
-  return classifyStatus("request", status, "0.01");
+  return classifyStatus("request", status, { "retry-after": "0.01" });
 }
 
 /** Returns the five requests of an upload that gets `response` to its ciphertext. */
@@ -167,6 +167,19 @@ test("each replica gets its own attempt, which continues when the meter returns 
   const [first, second] = getRequests("commitments").map(decodeCommitment);
   assert.deepEqual([first.attemptIndex, second.attemptIndex, second.replicaNonce[0]], [0, 2, 2]);
   assert.notDeepEqual(first.commitment, second.commitment);
+});
+
+test("only the requests after a first transfer are marked as resent", async (t) => {
+  const getRequests = await runScript(saveUpload(t), [
+    ...listSteps(0, encodeStatus(1), seed).slice(0, 3),
+    ["polynomial-hashes", 0, createFailure(503)],
+    ...listSteps(1, encodeStatus(2), createFailure(503)),
+    ...listSteps(2, encodeStatus(3), receiptStatus),
+  ]);
+  const listMarks = (route: string) => getRequests(route).map(({ isResend }) => isResend);
+  assert.deepEqual(listMarks("records"), [false, false, true]);
+  assert.deepEqual(listMarks("polynomial-hashes"), [false, false, true]);
+  assert.deepEqual(listMarks("ciphertexts"), [false, true]);
 });
 
 test("a second column_seed or a 412 erases the attempt", async (t) => {

@@ -68,6 +68,7 @@ type RoundField =
   | "round"
   | "roundKey"
   | "task"
+  | "storedBundle"
   | "taskDigest";
 
 export const roundVectors = loadVectors("round") as Record<RoundField, string> & {

@@ -147,6 +147,10 @@ func (a *assembler) writeAddPointsIFMA() {
 func (a *assembler) writeSelectAddend() {
 	const multipleCount, magnitude, counter, minusOne, mask = 8, "Y12", "Y13", "Y14", "Y15"
 	a.beginFunction("selectAddendAVX2", [2]string{"addend", "DI"}, [2]string{"multiples", "SI"}, [2]string{"digit", "AX"}, [2]string{"constants", "BX"})
+	a.writeComment("A table is read in order, and is rarely in the cache. Prefetch its next multiples.")
+	for offset := 0; offset < multipleCount*packedPointSize; offset += 64 {
+		a.emit("PREFETCHT0", fmt.Sprintf("%d(SI)", multipleCount*packedPointSize+offset))
+	}
 	a.emit("CQO")
 	a.emit("XORQ", "DX", "AX")
 	a.emit("SUBQ", "DX", "AX")
@@ -162,8 +166,7 @@ func (a *assembler) writeSelectAddend() {
 				a.emit("VPAND", floatOperand{base: "BX"}.getLimb(limb), mask, register)
 				continue
 			}
-			a.emit("VPAND", floatOperand{"SI", (multiple - 1) * packedPointSize}.getLimb(limb), mask, "Y0")
-			a.emit("VPOR", "Y0", register, register)
+			a.emit("VBLENDVPD", mask, floatOperand{"SI", (multiple - 1) * packedPointSize}.getLimb(limb), register, register)
 		}
 	}
 	a.emit("VMOVQ", "DX", "X15")

@@ -43,14 +43,14 @@ func TestFullBatchOfTheLargestHeadersDoesNotOverflow(t *testing.T) {
 		largestWidth = max(largestWidth, p.GetHeaderScheme().C1Format.GetWidth())
 		ciphertext := bytes.Repeat([]byte{0xff}, p.GetCiphertextSize())
 		hash := p.HashHeaders(ciphertext)
-		for _, count := range []int{2, 16, 31, lattice.MaxHeaderBatchSize} {
+		for _, count := range []int{1, 2, 16, 31, lattice.MaxHeaderBatchSize} {
 			if !p.AreHeaderHashesValid(slices.Repeat([][]byte{ciphertext}, count), slices.Repeat([]pedersen.Digest{hash}, count)) {
 				t.Errorf("a valid batch of %d with c1 of %d bits is refused", count, p.GetHeaderScheme().C1Format.GetWidth())
 			}
 		}
 	}
 	if largestWidth <= 96 {
-		t.Errorf("the widest c1 has %d bits, expected one that needs narrower weights", largestWidth)
+		t.Errorf("the widest c1 has %d bits, expected more than 96", largestWidth)
 	}
 }
 

@@ -37,7 +37,7 @@ func hashWithoutTable(coefficients *[Length]Coefficient) Digest {
 			remaining[index] = Coefficient{Low: c.Low>>digitBits | c.High<<(64-digitBits), High: c.High >> digitBits}
 			carries[index] = (digit + len(buckets) - 1) >> digitBits
 			if digit -= carries[index] << digitBits; digit != 0 {
-				buckets[max(digit, -digit)-1].addAffine(&table[index*windowCount], digit < 0)
+				buckets[max(digit, -digit)-1].addAffine(&table[index], digit < 0)
 			}
 		}
 		windowSums[window] = sumBuckets(buckets)
@@ -55,7 +55,7 @@ func hashWithoutTable(coefficients *[Length]Coefficient) Digest {
 // hashWithStoredBuckets uses the table, but adds into buckets in memory instead of sorting.
 func hashWithStoredBuckets(coefficients *[Length]Coefficient) Digest {
 	table, buckets := getPortableTable(), newBuckets(bucketCount)
-	for _, t := range splitIntoDigits(coefficients, make([]term, Length*windowCount), new([bucketCount + 1]uint32)) {
+	for _, t := range splitIntoDigits(coefficients, make([]term, generatorCount*windowCount), new([bucketCount + 1]uint32)) {
 		if t.computeMagnitude() != 0 {
 			buckets[t.computeMagnitude()-1].addAffine(&table[t.computeTableIndex()], t&negativeFlag != 0)
 		}

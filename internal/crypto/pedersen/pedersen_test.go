@@ -84,11 +84,12 @@ func TestHashMatchesReference(t *testing.T) {
 		"first generator":         {0: {Low: 1}},
 		"last generator":          {Length - 1: maximum},
 		"maximum":                 newConstantVector(maximum),
-		"all in the last bucket":  newConstantVector(repeatDigit(1)),
-		"all in the first bucket": newConstantVector(repeatDigit(bucketCount)),
-		"all digits negative":     newConstantVector(repeatDigit(bucketCount + 1)),
+		"all in the last bucket":  newConstantVector(repeatDigit(bucketCount + 1)),
+		"all in the first bucket": newConstantVector(Coefficient{High: 1 << 63}),
+		"all digits negative":     newConstantVector(repeatDigit(1)),
+		"all digits zero":         newConstantVector(repeatDigit(bucketCount)),
 	}
-	for _, bitCount := range []int{1, windowBits - 1, windowBits, 64, 65, 80, 96, 8*windowBits - 1, 8 * windowBits, 109, 128} {
+	for _, bitCount := range []int{1, windowBits - 1, windowBits, 64, 65, 72, 73, 80, 96, 8*windowBits - 1, 8 * windowBits, 109, 128} {
 		vectors[fmt.Sprintf("random %d bits", bitCount)] = newRandomVector(1, bitCount)
 	}
 	for name, vector := range vectors {
@@ -181,7 +182,7 @@ func FuzzHash(f *testing.F) {
 }
 
 func BenchmarkHash(b *testing.B) {
-	for _, bitCount := range []int{80, 96, 128} {
+	for _, bitCount := range []int{72, 80, 96, 128} {
 		// The branch predictor would memorize a single vector.
 		var vectors [16]*[Length]Coefficient
 		for index := range vectors {

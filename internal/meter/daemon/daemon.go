@@ -222,6 +222,9 @@ func (d *daemon) runRound(ctx context.Context) (meter.Result, error) {
 		d.logOutcome(outcome, ledger.SpentRho)
 	case ctx.Err() != nil:
 		return result, err
+	case isOnlyOutsidePilot(err):
+		d.Logger.Info("waiting for the next task", "reason", err)
+		outcome.Outcome = outcomeOutsidePilot
 	default:
 		d.Logger.Error("round failed", "error", err)
 		outcome.Outcome, outcome.Error = outcomeFailed, err.Error()

@@ -10,6 +10,7 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/policy"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	maxOutcomeCount = 10
 	// outcomeFailed means that a round ended with an error.
 	outcomeFailed meter.Outcome = "failed"
+	// outcomeOutsidePilot means that the announced task is a pilot of other meters.
+	outcomeOutsidePilot meter.Outcome = "outside_pilot"
 )
 
 // RoundOutcome is the end of one round. The meter saves it outside any window, so it must hold nothing
@@ -60,6 +63,19 @@ func lacksCharge(outcomes []RoundOutcome, charged meter.Result) bool {
 		listed := protocol.NewRoundID(sequence, number)
 		return listed > charged.Round || listed == charged.Round && outcome.Outcome == charged.Outcome
 	})
+}
+
+// isOnlyOutsidePilot reports whether err has no other cause than a [policy.OutsidePilotError], such as a failed erasure.
+func isOnlyOutsidePilot(err error) bool {
+	switch err := err.(type) { //nolint:errorlint // it visits each wrapped error
+	case interface{ Unwrap() []error }:
+		return !slices.ContainsFunc(err.Unwrap(), func(cause error) bool { return !isOnlyOutsidePilot(cause) })
+	case interface{ Unwrap() error }:
+		return isOnlyOutsidePilot(err.Unwrap())
+	case *policy.OutsidePilotError:
+		return true
+	}
+	return false
 }
 
 func (o *RoundOutcome) isOpenFailure() bool { return o.Outcome == outcomeFailed && !o.IsResolved }

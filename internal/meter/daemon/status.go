@@ -13,6 +13,7 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/privacy"
 )
 
@@ -93,6 +94,9 @@ func (s *Status) addSummary(summary *meter.Summary) {
 	if task := summary.NewestTask; task != nil {
 		s.addProblemIf(task.Revocations.Contains(s.MeterID), "revoked",
 			"the authority has revoked the meter, which takes part in no further round; enroll it with new keys under a new ID")
+		if !task.PilotMeters.Admits(s.MeterID) {
+			s.Warnings = append(s.Warnings, (&policy.OutsidePilotError{Sequence: task.Policy.Sequence, MeterID: s.MeterID}).Error())
+		}
 	}
 	if task := summary.Task; task != nil {
 		taskPolicy := &task.Policy

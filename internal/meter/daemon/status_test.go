@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -13,11 +14,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/authority"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/tests/releasedtest"
@@ -177,6 +181,43 @@ func TestStatusReportsRevocationInARefusedTask(t *testing.T) {
 	saveTask("refused-task", 2)
 	saveTask("task", 3, 7)
 	checkRevoked(true)
+}
+
+func TestMeterOutsideAPilotHasAWarningAndNoFailure(t *testing.T) {
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	task := protocoltest.NewTask(1)
+	task.PilotMeters = policy.MeterRanges{{First: 8, Last: 9}}
+	task, err = issuer.SignTask(*task)
+	releasedtest.Check(t, err)
+	directory, keys := filepath.Join(t.TempDir(), "state"), identity.NewMeterKeys([32]byte{1})
+	_, err = Initialize(directory, 7)
+	releasedtest.Check(t, err)
+	servers := []string{"unused:1"}
+	d := &daemon{Options: &Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler)}, windows: new(windows)}
+	d.meter, err = meter.New(meter.Config{
+		Keys: keys, Credential: issuer.Enroll(7, keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: servers, Store: store.Directory(directory),
+		Network: client.Options{Intercept: func(_ context.Context, request *client.Request, _ client.Sender) (client.Response, error) {
+			if request.Route == protocol.RouteTask {
+				return client.Response{Status: http.StatusOK, Body: wire.Marshal(task)}, nil
+			}
+			return client.Response{Status: http.StatusOK, Body: wire.Marshal(&protocol.Announcement{
+				Cursor: protocol.Cursor{Round: protocol.NewRoundID(1, 1), Phase: protocol.PhaseCheckIn}, TaskDigest: task.ComputeDigest(),
+				Directory: protocol.Directory{Coordinator: servers, Shards: [][]string{servers}},
+			})}, nil
+		}},
+	})
+	releasedtest.Check(t, err)
+	_, refusal := d.runRound(t.Context())
+	status, err := LoadStatus(directory, time.Now())
+	releasedtest.Check(t, err)
+	if codes := listProblemCodes(t, directory, minFreeSize); slices.Contains(codes, "round_failed") || status.LastOutcomes[0].Outcome != outcomeOutsidePilot ||
+		!strings.Contains(fmt.Sprint(status.Warnings), "task 1 is a pilot that does not name meter 7") {
+		t.Errorf("status is %+v after the error %v, expected outside_pilot and a warning", status, refusal)
+	}
+	if isOnlyOutsidePilot(errors.Join(refusal, os.ErrPermission)) {
+		t.Error("the refusal of the pilot hides another error")
+	}
 }
 
 // encodedTask is a task file as the meter stores it.

@@ -18,9 +18,10 @@ type memoryValue struct {
 	isTruncated bool
 }
 
+// erase must be followed by the replacement of v.
 func (v memoryValue) erase() {
 	if !v.isShared {
-		clear(v.data)
+		valuePool.Release(&v.data)
 	}
 }
 
@@ -36,7 +37,7 @@ func (m *Memory) Load(name string) ([]byte, error) {
 
 // Save implements [Store].
 func (m *Memory) Save(name string, value []byte) error {
-	m.replaceValue(name, memoryValue{data: bytes.Clone(value)})
+	m.replaceValue(name, memoryValue{data: valuePool.Clone(value)})
 	return nil
 }
 

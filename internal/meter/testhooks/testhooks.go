@@ -9,12 +9,14 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// Functions has an optional function for each method of [meter.Hooks]. They get copies of an upload's secrets.
+// Functions has an optional function for each method of [meter.Hooks]. OnNoise and OnUpload must copy what they
+// retain. The others get copies of an upload's secrets.
 type Functions struct {
 	TamperWithDeal   func(*lattice.Parameters, *keyshare.Secrets)
 	OnNoise          func(unrounded *encrypt.Noised)
 	Tamper           func(*meter.Encryption) (meter.ProverFactory, error)
 	TamperWithCounts func(encryptCounts func([]int32) ([]byte, error), noisedCounts []int32) ([]byte, error)
+	OnUpload         func(protocol.RoundID, encrypt.Contribution, *encrypt.Noised)
 	OnEncrypt        func(protocol.RoundID, encrypt.Contribution, *encrypt.Noised)
 }
 
@@ -38,7 +40,7 @@ func (f *Functions) EditDealSecrets(parameters *lattice.Parameters, secrets *key
 // ObserveNoise calls OnNoise.
 func (f *Functions) ObserveNoise(unrounded *encrypt.Noised) {
 	if f.OnNoise != nil {
-		f.OnNoise(unrounded.Clone())
+		f.OnNoise(unrounded)
 	}
 }
 
@@ -59,8 +61,11 @@ func (f *Functions) EncryptCounts(encryptCounts func([]int32) ([]byte, error), n
 	return f.TamperWithCounts(encryptCounts, noisedCounts)
 }
 
-// ObserveUpload calls OnEncrypt.
+// ObserveUpload calls OnUpload and OnEncrypt.
 func (f *Functions) ObserveUpload(round protocol.RoundID, contribution encrypt.Contribution, noised *encrypt.Noised) {
+	if f.OnUpload != nil {
+		f.OnUpload(round, contribution, noised)
+	}
 	if f.OnEncrypt != nil {
 		f.OnEncrypt(round, contribution.Clone(), noised.Clone())
 	}

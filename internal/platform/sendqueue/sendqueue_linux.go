@@ -27,8 +27,23 @@ func DelayAcceptedAcknowledgments(listener net.Listener) {
 	useDescriptor(listener, disableQuickAcknowledgments)
 }
 
+// DelayNextAcknowledgments repeats [DelayAcknowledgments] for conn, or calls its method of this name. The kernel returns to immediate
+// acknowledgments whenever a delayed one has found no data to travel with.
+func DelayNextAcknowledgments(conn net.Conn) {
+	if wrapper, ok := conn.(interface{ DelayNextAcknowledgments() }); ok {
+		wrapper.DelayNextAcknowledgments()
+	} else {
+		useDescriptor(conn, disableQuickAcknowledgments)
+	}
+}
+
 func disableQuickAcknowledgments(descriptor int) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}
+
+// Cork makes conn hold back a partial segment for up to 200 ms, or until its sending side is shut down. The segment then carries the FIN.
+func Cork(conn net.Conn) {
+	useDescriptor(conn, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, 1) })
 }
 
 // SetReceiveWindow lets the peer of any connection that listener will accept send size bytes without waiting for a read.
@@ -46,6 +61,11 @@ func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 // MeasureSilence returns the time since conn's last acknowledgment arrived, or zero if conn is no open socket.
 func MeasureSilence(conn net.Conn) time.Duration {
 	return time.Duration(readInfo(conn).Last_ack_recv) * time.Millisecond
+}
+
+// MeasureRoundTripTime returns the kernel's estimate for conn, or zero if conn is no open socket. The TCP handshake is its first sample.
+func MeasureRoundTripTime(conn net.Conn) time.Duration {
+	return time.Duration(readInfo(conn).Rtt) * time.Microsecond
 }
 
 // CountDeliveredSegments returns the number of conn's segments that were acknowledged, even selectively. It is zero

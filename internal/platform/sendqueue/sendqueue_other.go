@@ -17,6 +17,12 @@ func DelayAcknowledgments(_, _ string, _ syscall.RawConn) error { return nil }
 // DelayAcceptedAcknowledgments does nothing.
 func DelayAcceptedAcknowledgments(net.Listener) {}
 
+// Cork does nothing.
+func Cork(net.Conn) {}
+
+// DelayNextAcknowledgments does nothing.
+func DelayNextAcknowledgments(net.Conn) {}
+
 // SetReceiveWindow does nothing.
 func SetReceiveWindow(net.Listener, int) {}
 
@@ -25,6 +31,9 @@ func CountUnacknowledgedBytes(net.Conn) int { return 0 }
 
 // MeasureSilence returns zero.
 func MeasureSilence(net.Conn) time.Duration { return 0 }
+
+// MeasureRoundTripTime returns zero.
+func MeasureRoundTripTime(net.Conn) time.Duration { return 0 }
 
 // GetRetransmissionTimeout returns zero.
 func GetRetransmissionTimeout(net.Conn) time.Duration { return 0 }

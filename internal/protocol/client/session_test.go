@@ -54,7 +54,7 @@ func newScriptedGroup(t testing.TB) *scriptedGroup {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := &scriptedGroup{serverTLS: node.NewPublicTLS(), clientTLS: issuer.GetTrust().NewClientTLS()}
+	g := &scriptedGroup{serverTLS: node.NewPublicTLS(), clientTLS: issuer.GetTrust().NewMeterTLS()}
 	g.serverTLS.SessionTicketsDisabled = true // a pipe has no buffer for them
 	return g
 }
@@ -247,6 +247,27 @@ func TestConfiguredConnectionCheckIsApplied(t *testing.T) {
 			t.Errorf("error is %v, expected %v", err, errRejected)
 		}
 	})
+}
+
+// The servers before wire version 5 exchange keys only on X25519, so they never see the version of a meter's request.
+func TestHandshakeWithAnEarlierReleaseNamesTheUpgrade(t *testing.T) {
+	for name, test := range map[string]struct {
+		editServer        func(*tls.Config)
+		isUpgradeExpected bool
+	}{
+		"no P-256":       {func(config *tls.Config) { config.CurvePreferences = []tls.CurveID{tls.X25519} }, true},
+		"no certificate": {func(config *tls.Config) { config.Certificates, config.GetCertificate = nil, nil }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			group := newScriptedGroup(t)
+			group.responders = []responder{staySilent}
+			test.editServer(group.serverTLS)
+			_, err := group.newSession().Try(t.Context(), testRequest)
+			if _, isTransient := errors.AsType[*transientError](err); !isTransient || strings.Contains(err.Error(), "upgrade blindcohort on the server") != test.isUpgradeExpected {
+				t.Errorf("%s: error is %v, expected a transient one that names the upgrade: %t", name, err, test.isUpgradeExpected)
+			}
+		})
+	}
 }
 
 func FuzzResponse(f *testing.F) {

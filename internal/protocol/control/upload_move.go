@@ -16,15 +16,15 @@ const (
 	// UploadMoveInterval is the shortest time between two moves from one replica.
 	UploadMoveInterval = 250 * time.Millisecond
 
-	// A moved meter needs a connection and another proof, which takes about as long as minQueueGap uploads.
-	minQueueGap = 768
+	// minQueueGap is about what a slow replica completes during a move. A faster one keeps more of its queue.
+	minQueueGap = 128
 	// A replica with a queue of busyQueueLength has enough work for now.
-	busyQueueLength = 2 * minQueueGap
+	busyQueueLength = 1536
 	// A move takes a part of the gap, because the previous moves have not arrived, and no more than a replica can complete.
-	gapDivisor, maxMoveCount = 4, 500
+	gapDivisor, maxMoveCount = 3, 500
 )
 
-// UploadMove tells a replica to send the last Count meters of its upload queue to the replica at Address.
+// UploadMove tells a replica to send up to the last Count meters of its upload queue to the replica at Address.
 type UploadMove struct {
 	Count   int
 	Address string

@@ -109,7 +109,7 @@ func (n *Node) GetReceiptSigner() *Signer { return n.receiptSigner }
 // under keys that exist only in the process's memory.
 func (n *Node) NewPublicTLS() *tls.Config {
 	config := n.newServerTLS()
-	config.SessionTicketsDisabled = false
+	config.SessionTicketsDisabled, config.CurvePreferences = false, []tls.CurveID{tls.X25519, tls.CurveP256}
 	return config
 }
 

@@ -152,8 +152,16 @@ func (t *Trust) NewClientTLS() *tls.Config {
 	return config
 }
 
+// NewMeterTLS is [Trust.NewClientTLS] with the key exchange on P-256, which takes each end two thirds of the time of X25519.
+// Only the public listener accepts it.
+func (t *Trust) NewMeterTLS() *tls.Config {
+	config := t.NewClientTLS()
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	return config
+}
+
 // newTLSConfig returns the settings common to all connections. The post-quantum key exchange would
-// add 2.3 KB to each handshake, and privacy does not rest on TLS. Full-size records save framing.
+// add 2.3 KB to each handshake, and privacy does not rest on TLS. The writer chooses the size of records.
 func newTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,

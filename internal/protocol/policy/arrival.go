@@ -7,9 +7,9 @@ const (
 	ShardRosterLimit = 1_200_000
 	// ShardArrivalRate is the number of new meters per second that the three replicas of a shard check in and defer without
 	// losing packets. journal/spread-arrivals.md has the measurements.
-	ShardArrivalRate = 6000
+	ShardArrivalRate = 12_000
 	// A shard holds the connections of its first heldMeterCount meters. They need no deferral, and arrive at heldArrivalRate.
-	heldMeterCount, heldArrivalRate = 40_000, 12_000
+	heldMeterCount, heldArrivalRate = 40_000, 15_000
 	// MaxArrivalSpread limits the spreads, and leaves a check-in of the default schedule time to stall.
 	MaxArrivalSpread = 200 * time.Second
 )

@@ -11,10 +11,10 @@ func TestSpreadFollowsTheRosterAndTheShards(t *testing.T) {
 		shardCount                    int
 		expectedRoster, expectedFleet time.Duration
 	}{
-		"no directory":  {Policy{MinRosterSize: 28_800, MaxRosterSize: 54_000}, 0, 3 * time.Second, 3 * time.Second},
-		"spent budgets": {Policy{MinRosterSize: 20_000, MaxRosterSize: 54_000}, 1, 3 * time.Second, 3 * time.Second},
-		"whole fleet":   {Policy{MinRosterSize: 1_024_000, MaxRosterSize: 1_536_000}, 4, 50 * time.Second, 50 * time.Second},
-		"sample":        {Policy{MinRosterSize: 28_800, MaxRosterSize: 54_000, SampleFraction: 1.0 / 8}, 1, 3 * time.Second, 44_667 * time.Millisecond},
+		"no directory":  {Policy{MinRosterSize: 28_800, MaxRosterSize: 54_000}, 0, 2400 * time.Millisecond, 2400 * time.Millisecond},
+		"spent budgets": {Policy{MinRosterSize: 20_000, MaxRosterSize: 54_000}, 1, 2400 * time.Millisecond, 2400 * time.Millisecond},
+		"whole fleet":   {Policy{MinRosterSize: 1_024_000, MaxRosterSize: 1_536_000}, 4, 26 * time.Second, 26 * time.Second},
+		"sample":        {Policy{MinRosterSize: 28_800, MaxRosterSize: 54_000, SampleFraction: 1.0 / 8}, 1, 2400 * time.Millisecond, 23_333 * time.Millisecond},
 		"limit":         {Policy{MinRosterSize: 4_000_000, MaxRosterSize: 4_000_000}, 1, MaxArrivalSpread, MaxArrivalSpread},
 	} {
 		roster, fleet := test.policy.ComputeRosterSpread(test.shardCount), test.policy.ComputeFleetSpread(test.shardCount)

@@ -23,6 +23,16 @@ const (
 	MaxMeterRangeCount = 1 << 14
 )
 
+// OutsidePilotError says that the task with Sequence is a pilot of other meters than MeterID.
+type OutsidePilotError struct {
+	Sequence uint32
+	MeterID  identity.MeterID
+}
+
+func (e *OutsidePilotError) Error() string {
+	return fmt.Sprintf("task %d is a pilot that does not name meter %d, which waits for a task that does", e.Sequence, e.MeterID)
+}
+
 // Population counts the unrevoked meters that a task admits.
 type Population struct {
 	MeterCount    int `json:"meter_count"`

@@ -162,7 +162,7 @@ func (t *Task) CheckCurrent(now time.Time) error {
 func (t *Task) CheckEnrollment(credential *identity.Credential) error {
 	switch {
 	case !t.PilotMeters.Admits(credential.MeterID):
-		return fmt.Errorf("task %d is a pilot that does not name meter %d, which waits for a task that does", t.Policy.Sequence, credential.MeterID)
+		return &OutsidePilotError{Sequence: t.Policy.Sequence, MeterID: credential.MeterID}
 	case credential.FirstSequence > 0 && t.Policy.Sequence < credential.FirstSequence-1:
 		return fmt.Errorf("task %d is older than task %d, the earliest that meter %d was enrolled for: the operator must publish the latest task file, "+
 			"or sign a new task if the fleet has outgrown that one",

@@ -15,7 +15,7 @@ const maxPendingTasks = 8
 
 // StateMachine is the replicated state. All its methods are called from one goroutine.
 type StateMachine interface {
-	// Apply executes a committed command, which it must neither retain nor modify. It must be
+	// Apply executes a committed command, which it may retain and must not modify. It must be
 	// deterministic, and idempotent because a command can be committed more than once. The error is
 	// the verdict for the proposer, not a failure of the replica.
 	Apply(command []byte) error

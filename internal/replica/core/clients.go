@@ -8,34 +8,43 @@ import "blindcohort/internal/protocol/wire"
 const (
 	// minClientCount makes a chance difference between two members' shares negligible.
 	minClientCount = 16
-	// A member is not suspected unless at least one in affectedShareDivisor of its clients is affected.
+	// A member's link is not slow unless at least one in affectedShareDivisor of its clients is in a transfer.
 	affectedShareDivisor = 3
+	// Below minLossPermille, the retransmissions cost less than the loss of the member's capacity; see journal/degraded-replicas.md.
+	minLossPermille = 200
 )
 
 // ClientCounts describes a sample of a member's clients.
 type ClientCounts struct {
-	TotalCount uint32
-	LossyCount uint32 // have lost packets
-	BusyCount  uint32 // are in a transfer now
+	TotalCount   uint32
+	LossPermille uint32 // the mean share of retransmissions among the segments of a client
+	BusyCount    uint32 // are in a transfer now
 }
 
 // Code implements [wire.Message].
 func (c *ClientCounts) Code(codec *wire.Codec) {
 	wire.Uint32(codec, &c.TotalCount)
-	wire.Uint32(codec, &c.LossyCount)
+	wire.Uint32(codec, &c.LossPermille)
 	wire.Uint32(codec, &c.BusyCount)
 }
 
 // ReportClients tells the Core this member's current counts.
 func (c *Core) ReportClients(counts ClientCounts) { c.health.clients = counts }
 
+// IsComparable reports whether the sample is large enough for a comparison with another member's.
+func (c *ClientCounts) IsComparable() bool { return c.TotalCount >= minClientCount }
+
+func (c *ClientCounts) computeBusyShare() float64 {
+	return float64(c.BusyCount) / float64(c.TotalCount)
+}
+
 // hasWorseClientLink compares the counts of a peer with this member's.
 func (c *Core) hasWorseClientLink(peer *ClientCounts) bool {
 	own := &c.health.clients
-	isFarLarger := func(peerCount, ownCount uint32) bool {
-		share := float64(peerCount) / float64(peer.TotalCount)
-		return affectedShareDivisor*share >= 1 && share >= slownessFactor*float64(ownCount)/float64(own.TotalCount)
+	if !peer.IsComparable() || !own.IsComparable() {
+		return false
 	}
-	return min(peer.TotalCount, own.TotalCount) >= minClientCount &&
-		(isFarLarger(peer.LossyCount, own.LossyCount) || isFarLarger(peer.BusyCount, own.BusyCount) && c.exceedsJitter(maxPenalty/evidenceWeight))
+	isLossy := peer.LossPermille >= max(minLossPermille, slownessFactor*own.LossPermille)
+	isSlow := peer.computeBusyShare() >= max(1.0/affectedShareDivisor, slownessFactor*own.computeBusyShare())
+	return isLossy || isSlow && c.exceedsJitter(maxPenalty/evidenceWeight)
 }

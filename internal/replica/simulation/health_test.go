@@ -78,7 +78,7 @@ func newClientFault(counts core.ClientCounts) grayFault {
 	return func(m *machine) func() {
 		return func() {
 			for _, other := range m.machines {
-				other.process.core.ReportClients(core.ClientCounts{TotalCount: 30, LossyCount: 2, BusyCount: 2})
+				other.process.core.ReportClients(core.ClientCounts{TotalCount: 30, LossPermille: 20, BusyCount: 2})
 			}
 			m.process.core.ReportClients(counts)
 		}
@@ -99,7 +99,7 @@ var grayFaults = map[string]struct {
 		core.CauseDisk, 8 * time.Second},
 	"starved process": {newPeriodicFault(500*time.Millisecond, stepDuration, func(m *machine) { m.pausedUntil = m.step + 15 }, func(*machine) {}),
 		core.CauseStalls, 10 * time.Second},
-	"loss toward the clients":  {newClientFault(core.ClientCounts{TotalCount: 40, LossyCount: 20}), core.CauseClientLink, 5 * time.Second},
+	"loss toward the clients":  {newClientFault(core.ClientCounts{TotalCount: 40, LossPermille: 250}), core.CauseClientLink, 5 * time.Second},
 	"slow link to the clients": {newClientFault(core.ClientCounts{TotalCount: 40, BusyCount: 20}), core.CauseClientLink, 5 * time.Second},
 	"restarts":                 {newPeriodicFault(3*time.Second, 300*time.Millisecond, (*machine).killAndDisconnect, (*machine).start), core.CauseFlapping, 8 * time.Second},
 	"flapping link": {newPeriodicFault(5*time.Second, 2*time.Second, (*machine).isolate, func(m *machine) { clear(m.blockedLinks) }),
@@ -163,11 +163,12 @@ func TestFaultOfAllMembersOrOfOneLinkDegradesNone(t *testing.T) {
 		"all links": func(m *machine) func() {
 			return m.newThrottle(10_000, func(_, _ uint64) bool { return true }).delayMessages
 		},
-		"few clients": newClientFault(core.ClientCounts{TotalCount: 10, LossyCount: 10, BusyCount: 10}),
+		"few clients":                      newClientFault(core.ClientCounts{TotalCount: 10, LossPermille: 500, BusyCount: 10}),
+		"moderate loss toward the clients": newClientFault(core.ClientCounts{TotalCount: 200, LossPermille: 180}),
 		"bad links of all clients": func(m *machine) func() {
 			return func() {
 				for _, member := range m.machines {
-					member.process.core.ReportClients(core.ClientCounts{TotalCount: 100, LossyCount: 20 * uint32(member.id), BusyCount: 30 * uint32(member.id)})
+					member.process.core.ReportClients(core.ClientCounts{TotalCount: 100, LossPermille: 100 * uint32(member.id), BusyCount: 30 * uint32(member.id)})
 				}
 			}
 		},

@@ -34,6 +34,10 @@ func (m *monitor) planUploadMove(source *control.ReplicaStatus) (move control.Up
 		if !target.status.IsServing || target.status.Revision != source.Revision || time.Since(target.answerTime) > control.UploadMoveInterval {
 			continue
 		}
+		// While both have many meters that are yet to reach their queues, the difference of those is noise.
+		if 2*source.ConnectedUploadCount < 3*target.status.ConnectedUploadCount {
+			continue
+		}
 		if count := control.ComputeMoveCount(source.QueuedUploadCount, target.status.QueuedUploadCount); count > move.Count {
 			move = control.UploadMove{Count: count, Address: group.members[index].PublicAddress}
 		}

@@ -10,16 +10,17 @@ import (
 )
 
 func TestUploadsMoveOnlyToAnIdleReplicaThatServes(t *testing.T) {
-	source := control.ReplicaStatus{Group: control.FormatShardGroup(0), IsServing: true, Revision: 5, QueuedUploadCount: 5000}
+	source := control.ReplicaStatus{Group: control.FormatShardGroup(0), IsServing: true, Revision: 5, QueuedUploadCount: 5000, ConnectedUploadCount: 9000}
 	for name, test := range map[string]struct {
 		edit            func(*monitoredReplica)
 		expectedAddress string
 	}{
-		"idle":       {func(*monitoredReplica) {}, "third"},
-		"busy":       {func(r *monitoredReplica) { r.status.QueuedUploadCount = 2000 }, ""},
-		"not served": {func(r *monitoredReplica) { r.status.IsServing = false }, ""},
-		"behind":     {func(r *monitoredReplica) { r.status.Revision-- }, ""},
-		"silent":     {func(r *monitoredReplica) { r.answerTime = time.Now().Add(-time.Second) }, ""},
+		"idle":             {func(*monitoredReplica) {}, "third"},
+		"busy":             {func(r *monitoredReplica) { r.status.QueuedUploadCount = 2000 }, ""},
+		"about to be busy": {func(r *monitoredReplica) { r.status.ConnectedUploadCount = 7000 }, ""},
+		"not served":       {func(r *monitoredReplica) { r.status.IsServing = false }, ""},
+		"behind":           {func(r *monitoredReplica) { r.status.Revision-- }, ""},
+		"silent":           {func(r *monitoredReplica) { r.answerTime = time.Now().Add(-time.Second) }, ""},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			group := &monitoredGroup{
@@ -27,7 +28,7 @@ func TestUploadsMoveOnlyToAnIdleReplicaThatServes(t *testing.T) {
 			}
 			for index, queueLength := range []int{source.QueuedUploadCount, 3000, 0} {
 				status := control.MemberStatus{ReplicaStatus: source}
-				status.QueuedUploadCount = queueLength
+				status.QueuedUploadCount, status.ConnectedUploadCount = queueLength, queueLength+1000
 				group.replicas[index].setStatus(time.Now(), status)
 			}
 			test.edit(&group.replicas[2])

@@ -77,8 +77,8 @@ func TestTallyIsRefusedToAMemberWithALostCheckpoint(t *testing.T) {
 			t.Errorf("the response to %+v has status %d, expected %d", id, response.Code, expected)
 		}
 	}
-	if f.entryCount > 2 {
-		t.Errorf("the member has caused %d log entries, expected at most one for each of a known and an unknown ID", f.entryCount)
+	if f.entryCount != 1 {
+		t.Errorf("the member has caused %d log entries, expected one, for its first unknown ID", f.entryCount)
 	}
 }
 

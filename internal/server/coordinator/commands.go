@@ -13,7 +13,7 @@ type command = machine.Command[*State]
 func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState:      func() *State { return newState(authority) },
-		RetainsEntry:  retainsEntry,
+		CopiesEntry:   copiesEntry,
 		IsJoinable:    isJoinable,
 		RunChange:     (*State).runChange,
 		RequireIntact: (*State).requireIntact,

@@ -68,6 +68,16 @@ func (h *checkpointChain) recordID(memberIndex int, id protocol.CheckpointID) {
 	}
 }
 
+// countCurrentMembers returns the number of members that have stored the latest ID.
+func (h *checkpointChain) countCurrentMembers() (count int) {
+	for _, member := range &h.members {
+		if member.sequence == len(h.links) {
+			count++
+		}
+	}
+	return count
+}
+
 // isLossProved reports whether more members have presented an unknown ID than can be stolen.
 func (h *checkpointChain) isLossProved() bool {
 	count := 0

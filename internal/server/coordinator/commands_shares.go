@@ -11,7 +11,7 @@ import (
 
 // This file holds the commands that store the dealers' encrypted shares, which are nearly all of the
 // state: 12.6 MB per dealer. They arrive during check-in, and the deals that they belong to after it.
-// Each share has its own buffer, so that it can be freed as soon as its recipient has accepted it.
+// They stay in their log entries until [State.copyDealings], because the page faults of a copy would delay the key.
 //
 // Logs of wire version 2 have no [fixMembers]. Their rounds keep every share until they end.
 
@@ -74,7 +74,7 @@ func (a *addShares) Apply(s *State, payload []byte) error {
 		return protocol.Errorf(protocol.Malformed, "the payload has %d shares, with error %v", len(shares), err)
 	}
 	r := &s.round
-	r.members[a.MemberIndex].shares = cloneShares(shares)
+	r.members[a.MemberIndex].shares = shares
 	r.isDealingPaused = r.isDealingPaused || r.countShareSets() == maxShareSetCount
 	r.progress++
 	return nil
@@ -133,8 +133,6 @@ func (a *addDealing) Apply(s *State, payload []byte) error {
 	if err := wire.Unmarshal(payload, &dealing); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
-	deal := &dealing.Deal
-	deal.Piece, deal.Commitment, dealing.Shares = bytes.Clone(deal.Piece), bytes.Clone(deal.Commitment), cloneShares(dealing.Shares)
 	s.round.insertDealing(index, a.MemberIndex, dealing)
 	return nil
 }
@@ -207,8 +205,8 @@ func (r *roundState) listShareSets() []bool {
 	return hasShares
 }
 
-// retainsEntry is false for the commands that copy each share themselves.
-func retainsEntry(kind command) bool {
+// copiesEntry is false for the commands with a dealer's shares.
+func copiesEntry(kind command) bool {
 	switch kind.(type) {
 	case *addShares, *addDealing:
 		return false
@@ -216,11 +214,17 @@ func retainsEntry(kind command) bool {
 	return true
 }
 
-func cloneShares(shares protocol.Sealed) (clones protocol.Sealed) {
-	for _, share := range shares {
-		clones = append(clones, bytes.Clone(share))
+// copyDealings gives each remaining share a buffer of its own, so that one absent member does not keep all log entries in memory.
+func (s *State) copyDealings() {
+	dealings := slices.Clone(s.round.dealings)
+	for index := range dealings {
+		deal, shares := &dealings[index].Deal, slices.Clone(dealings[index].Shares)
+		for memberIndex, share := range shares {
+			shares[memberIndex] = bytes.Clone(share)
+		}
+		deal.Piece, deal.Commitment, dealings[index].Shares = bytes.Clone(deal.Piece), bytes.Clone(deal.Commitment), shares
 	}
-	return clones
+	s.round.dealings = dealings
 }
 
 // codeShares codes the fields that snapshot format version 3 has for this file.

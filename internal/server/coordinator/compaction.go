@@ -20,12 +20,13 @@ const (
 // scheduleCompaction requests a snapshot at the two points where the state is small: once the committee no
 // longer needs its sealed shares, and at the end of the round. A replica that restarts or is empty then never
 // reads those shares.
-func scheduleCompaction(log machine.Log, previous, current protocol.Cursor) {
+func scheduleCompaction(log machine.Log, states *machine.Machine[*State], previous, current protocol.Cursor) {
 	switch uploading := (protocol.Cursor{Round: current.Round, Phase: protocol.PhaseUpload}); {
 	case current.Round != previous.Round:
 		log.RequestSnapshot()
 	case previous.IsBefore(uploading) && !current.IsBefore(uploading):
 		time.AfterFunc(compactionDelay, func() {
+			states.Reallocate((*State).copyDealings)
 			log.RequestSnapshot()
 			// The coordinator now allocates too little to start a collection, and the machine's shards need the memory.
 			debug.FreeOSMemory()

@@ -47,8 +47,7 @@ func (latticeCrypto) buildTally(r *roundState) (*protocol.Tally, error) {
 		return nil, err
 	}
 	tally := &protocol.Tally{HeaderSum: sum.GetHeader(), Attestations: r.listAttestations()}
-	_, err = r.committeeContext.VerifyTally(tally, r.hashCertificate())
-	return tally, err
+	return tally, r.committeeContext.CheckTallySums(tally, r.hashCertificate()) // each vote was verified before its proposal
 }
 
 func (latticeCrypto) decodeTotals(r *roundState, verdict *protocol.Verdict, shares map[int][]byte) (control.Totals, error) {

@@ -65,28 +65,33 @@ func panicOnCorruption(cursor protocol.Cursor) {
 		"and restart the replica, which rebuilds its state from the log", cursor))
 }
 
-// runChange runs every command and restore. A digest cannot show a fault that precedes it, so a change that renews
+// runChange runs every command and restore. A digest cannot show a fault that precedes it, so a change that alters
 // the digest is repeated on a copy of the earlier state, and must give the same guarded values.
 func (s *State) runChange(change func(*State) error) error {
 	repeated := *s
 	err := change(s)
-	if s.updateDigest(); s.digest != repeated.digest {
+	if s.updateDigest() {
 		_ = change(&repeated) // another verdict leaves other values
 		s.digest.requireMatch(repeated.getGuardedValues())
 	}
 	return err
 }
 
-func (s *State) updateDigest() {
+// updateDigest reports whether the guarded values differ from those of the previous digest.
+func (s *State) updateDigest() (hasChanged bool) {
 	previous := s.digest
 	if previous != nil && previous.cursor == s.getCursor() && previous.revision == s.revision && previous.pendingRevision == s.pending.revision {
-		return
+		return false
 	}
 	values := s.getGuardedValues()
 	s.digest = &stateDigest{values, values.computeDigest(), s.getCursor(), s.revision, s.pending.revision}
 	if previous != nil {
+		if previous.digest == s.digest.digest {
+			return false
+		}
 		previous.requireMatch(previous.values) // the new digest includes those that the command has kept
 	}
+	return true
 }
 
 // requireIntact panics if a guarded value has changed since the command that set it.

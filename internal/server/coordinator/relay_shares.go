@@ -41,13 +41,13 @@ func (s *Service) waitForMembers(ctx context.Context, round protocol.RoundID, ph
 
 func (s *Service) storeShares(ctx context.Context, r *memberRequest) error {
 	check := func(state *State) (bool, error) { return state.checkShares(r.Round, r.MemberIndex) }
-	return s.storeTransfer(ctx, r, &addShares{r.fromMember}, check, func(ctx context.Context) ([]byte, error) {
+	return s.storeTransfer(ctx, r, &addShares{r.fromMember}, check, func(ctx context.Context, prefix []byte) ([]byte, error) {
 		var shares protocol.Sealed
-		encoded, err := r.readBody(ctx, r.membership.GetSharesSize(), emptyMessage, &shares)
+		entry, err := r.readBody(ctx, prefix, r.membership.GetSharesSize(), emptyMessage, &shares)
 		if err != nil {
 			return nil, err
 		}
-		return encoded, shares.CheckSizes(r.membership.GetDealShareSize)
+		return entry, shares.CheckSizes(r.membership.GetDealShareSize)
 	})
 }
 
@@ -60,7 +60,7 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	var dealing protocol.Dealing
 	if size < r.committeeContext.GetSharesSize() {
 		r.state = nil // a slow sender must not keep dropped shares in memory
-		if _, err := r.readDealing(ctx, r.committeeContext.GetComplaintSize(), &dealing); err != nil {
+		if _, err := r.readDealing(ctx, nil, r.committeeContext.GetComplaintSize(), &dealing); err != nil {
 			return err
 		}
 		return s.proposeChange(ctx, &addDeal{r.fromMember, dealing.Deal})
@@ -72,31 +72,31 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 		}
 		return isPresent, err
 	}
-	return s.storeTransfer(ctx, r, &addDealing{r.fromMember}, check, func(ctx context.Context) ([]byte, error) {
-		encoded, err := r.readDealing(ctx, r.committeeContext.GetDealingSize(), &dealing)
+	return s.storeTransfer(ctx, r, &addDealing{r.fromMember}, check, func(ctx context.Context, prefix []byte) ([]byte, error) {
+		entry, err := r.readDealing(ctx, prefix, r.committeeContext.GetDealingSize(), &dealing)
 		if err != nil {
 			return nil, err
 		}
-		return encoded, dealing.Shares.CheckSizes(r.committeeContext.GetDealShareSize)
+		return entry, dealing.Shares.CheckSizes(r.committeeContext.GetDealShareSize)
 	})
 }
 
-// readDealing decodes a body of at most maxSize bytes, verifies its deal, and returns its encoding.
-func (r *memberRequest) readDealing(ctx context.Context, maxSize int, dealing *protocol.Dealing) ([]byte, error) {
-	encoded, err := r.readBody(ctx, maxSize, &dealing.Deal, &dealing.Shares)
+// readDealing decodes a body of at most maxSize bytes, verifies its deal, and returns prefix followed by its encoding.
+func (r *memberRequest) readDealing(ctx context.Context, prefix []byte, maxSize int, dealing *protocol.Dealing) ([]byte, error) {
+	entry, err := r.readBody(ctx, prefix, maxSize, &dealing.Deal, &dealing.Shares)
 	if err != nil {
 		return nil, err
 	}
 	if dealing.Deal.DealerIndex != r.MemberIndex {
 		return nil, protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
 	}
-	return encoded, r.committeeContext.VerifyDeal(&dealing.Deal)
+	return entry, r.committeeContext.VerifyDeal(&dealing.Deal)
 }
 
 // storeTransfer reads a body with a dealer's shares, and proposes it as the payload of command. check reports
-// whether a state has it, or why it is not needed.
+// whether a state has it, or why it is not needed. read appends the body to prefix, which gives the log entry without a copy.
 func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command command,
-	check func(*State) (isPresent bool, err error), read func(context.Context) ([]byte, error),
+	check func(*State) (isPresent bool, err error), read func(ctx context.Context, prefix []byte) ([]byte, error),
 ) error {
 	if isPresent, err := check(r.state); isPresent || err != nil {
 		return err
@@ -111,7 +111,7 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 	readContext, cancel := s.limitToPhase(ctx, r.Round, protocol.PhaseReview)
 	defer cancel()
 	r.call.InviteBody()
-	payload, err := read(readContext)
+	entry, err := read(readContext, s.machine.Encode(command))
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 			if isPresent, err := check(s.getState()); isPresent || err != nil {
 				return err
 			}
-			err := s.propose(ctx, command, payload)
+			err := machine.ConvertLogError(s.getLog().Propose(ctx, entry))
 			if protocol.GetCode(err) != protocol.Overloaded || ctxtime.Sleep(ctx, dealRetryInterval) != nil {
 				return err
 			}
@@ -136,7 +136,7 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 // sendDeals answers with the latest proposal. An earlier one would make a member that has rebooted replace
 // the key share that it has accepted, whose shares the coordinator then drops.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
-	r.state = nil // a slow reader must keep only its own shares in memory
+	r.state = nil // a slow reader must not keep the spare dealers' shares in memory
 	if err := s.getLog().Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
 	}

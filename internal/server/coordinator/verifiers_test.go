@@ -52,3 +52,17 @@ func TestInvalidVoteTakesNoRank(t *testing.T) {
 		t.Errorf("the status is %d after %d log entries, expected a refusal and none", status, f.entryCount)
 	}
 }
+
+// The coordinator does not verify the votes again for the tally, which the key holders would refuse with an invalid one.
+func TestAttestationWithAnInvalidVoteIsNotLogged(t *testing.T) {
+	f := newRelayFixture(t)
+	r := &f.state.round
+	r.phase, r.rangeCount, r.attestations = protocol.PhaseAttest, 1, make([][]protocol.Attestation, 1)
+	f.publishState()
+	attestation := protocol.Attestation{Summary: protocol.RangeSummary{RangeCount: 1}, Votes: []protocol.Vote{{Credential: identity.Credential{MeterID: 7}}}}
+	method, path := protocol.RouteAttestation.Expand(f.state.bundle.Version)
+	status := f.serveRequest(httptest.NewRequest(method, path, bytes.NewReader(wire.Marshal(&attestation)))).Code
+	if status != http.StatusUnauthorized && status != http.StatusForbidden || f.entryCount != 0 {
+		t.Errorf("the status is %d after %d log entries, expected a refusal and none", status, f.entryCount)
+	}
+}

@@ -26,6 +26,7 @@ func (c *meterConn) parkIdle() {
 
 // queueNextRequest completes the handshake if necessary, and gives the connection to the server in turn once a request starts.
 func (c *meterConn) queueNextRequest() {
+	growStack()
 	stop := c.admission.resumed.closeWithListener(c)
 	defer stop()
 	start := make([]byte, 1)

@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"hash/maphash"
+	"maps"
+	"math"
 	"sync"
 
 	"blindcohort/internal/platform/sendqueue"
@@ -8,54 +11,65 @@ import (
 	"blindcohort/internal/replica"
 )
 
-const (
-	// maxLinkSampleCount meters are sampled in a round. Each costs one system call per [Admission.MeasureLinks].
-	maxLinkSampleCount = 256
-	// minLossyFraction of a connection's segments must be retransmissions for its meter to count as lossy.
-	minLossyFraction = 0.05
-)
+// At most maxLinkSampleCount meters are sampled in a round. Each costs one system call per [Admission.MeasureLinks].
+const maxLinkSampleCount = 256
 
-// linkSamples holds the first meters that have authenticated in a round. Each counts once, however many connections it opens.
+// linkSamples holds a uniform sample of the meters that have authenticated in a round. The first to arrive would be those
+// that have lost no packet. Each counts once, however many connections it opens.
 type linkSamples struct {
-	mutex  sync.Mutex
-	round  protocol.RoundID
-	meters map[int]linkSample
+	mutex   sync.Mutex
+	round   protocol.RoundID
+	seed    maphash.Seed
+	maxHash uint64 // of a sampled meter; halves whenever the sample exceeds maxLinkSampleCount
+	meters  map[int]linkSample
 }
 
 type linkSample struct {
-	progress *Progress // of the latest connection
-	isLossy  bool      // at any measurement
+	progress     *Progress // of the latest connection
+	lossFraction float64   // at the last measurement of an open connection before the uploads
 }
 
 func (s *linkSamples) advanceLocked(round protocol.RoundID) {
 	if round > s.round {
-		s.round, s.meters = round, map[int]linkSample{}
+		s.round, s.seed, s.maxHash, s.meters = round, maphash.MakeSeed(), math.MaxUint64, map[int]linkSample{}
 	}
+}
+
+func (s *linkSamples) isSampledLocked(id int) bool {
+	return maphash.Comparable(s.seed, id) <= s.maxHash
 }
 
 func (s *linkSamples) addConnection(round protocol.RoundID, id int, progress *Progress) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLocked(round)
-	if sample, isSampled := s.meters[id]; round == s.round && (isSampled || len(s.meters) < maxLinkSampleCount) {
-		s.meters[id] = linkSample{progress, sample.isLossy}
+	if s.advanceLocked(round); round != s.round || !s.isSampledLocked(id) {
+		return
+	}
+	s.meters[id] = linkSample{progress, s.meters[id].lossFraction}
+	for len(s.meters) > maxLinkSampleCount {
+		s.maxHash /= 2
+		maps.DeleteFunc(s.meters, func(id int, _ linkSample) bool { return !s.isSampledLocked(id) })
 	}
 }
 
-func (s *linkSamples) countMeters(round protocol.RoundID, measure func(*Progress) sendqueue.Delivery) (counts replica.ClientCounts) {
+// countMeters ignores the packets that are lost once the uploads have opened. Those can overflow the queues of a server that
+// still completes its share of them, and its meters would then overload the others.
+func (s *linkSamples) countMeters(cursor protocol.Cursor, measure func(*Progress) sendqueue.Delivery) (counts replica.ClientCounts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLocked(round)
+	s.advanceLocked(cursor.Round)
+	var lossSum float64
 	for id, sample := range s.meters {
 		delivery := measure(sample.progress)
-		if counts.TotalCount++; sample.isLossy || delivery.RetransmittedFraction >= minLossyFraction {
-			s.meters[id] = linkSample{sample.progress, true}
-			counts.LossyCount++
+		if cursor.Phase < protocol.PhaseUpload && sample.progress.IsOpen() {
+			sample.lossFraction = min(delivery.RetransmittedFraction, 1)
+			s.meters[id] = sample
 		}
-		if delivery.IsPending || sample.progress.isReadingBody.Load() {
+		if lossSum += sample.lossFraction; delivery.IsPending || sample.progress.isReadingBody.Load() {
 			counts.BusyCount++
 		}
 	}
+	counts.TotalCount, counts.LossPermille = uint32(len(s.meters)), uint32(1000*lossSum/float64(max(len(s.meters), 1)))
 	return counts
 }
 
@@ -66,7 +80,7 @@ func (c *Call) SampleLink(round protocol.RoundID, id int) {
 	}
 }
 
-// MeasureLinks describes the meters that were sampled in round.
-func (a *Admission) MeasureLinks(round protocol.RoundID) replica.ClientCounts {
-	return a.linkSamples.countMeters(round, func(progress *Progress) sendqueue.Delivery { return sendqueue.MeasureDelivery(progress.socket) })
+// MeasureLinks describes the meters that were sampled in the round of cursor, which is the replica's.
+func (a *Admission) MeasureLinks(cursor protocol.Cursor) replica.ClientCounts {
+	return a.linkSamples.countMeters(cursor, func(progress *Progress) sendqueue.Delivery { return sendqueue.MeasureDelivery(progress.socket) })
 }

@@ -94,6 +94,7 @@ type pooledConn struct {
 
 	// isProductive says that the connection has completed a step of a round since it last became active.
 	isProductive atomic.Bool
+	isCorked     atomic.Bool
 
 	deadlineMutex    sync.Mutex
 	hasWriteDeadline bool // the caller's deadline replaces writeTimeout
@@ -130,11 +131,20 @@ func (c *pooledConn) leavePool() {
 	}
 }
 
+// corkUntilClose sends the last response in one packet with the FIN. Close must follow that response at once.
+func (c *pooledConn) corkUntilClose() {
+	c.isCorked.Store(true)
+	sendqueue.Cork(c.Conn)
+}
+
 func (c *pooledConn) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.leavePool()
 	c.mutex.Unlock()
+	if socket, ok := c.Conn.(*net.TCPConn); ok && c.isCorked.Load() {
+		_ = socket.CloseWrite() // with unread bytes, Close would discard the response
+	}
 	return c.Conn.Close()
 }
 

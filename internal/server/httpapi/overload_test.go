@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,7 @@ type testServer struct {
 	handshakeCount, resumptionCount atomic.Int64
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -43,6 +44,13 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
+	network := nettest.NewNetwork(0)
+	s := startTestServerOn(t, network, maxConnectionCount)
+	s.network = network
+	return s
+}
+
+func startTestServerOn(t testing.TB, socket net.Listener, maxConnectionCount int) *testServer {
 	issuer, err := authority.New()
 	requireNoError(t, err)
 	certificate, err := issuer.IssueServer("test")
@@ -51,7 +59,7 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 	requireNoError(t, err)
 
 	mux, config, logger := http.NewServeMux(), node.NewPublicTLS(), slog.New(slog.DiscardHandler)
-	s := &testServer{DirectivePublisher: NewDirectivePublisher(), admission: NewAdmission(maxConnectionCount), network: nettest.NewNetwork(0), clientTLS: issuer.GetTrust().NewClientTLS()}
+	s := &testServer{DirectivePublisher: NewDirectivePublisher(), admission: NewAdmission(maxConnectionCount), clientTLS: issuer.GetTrust().NewMeterTLS()}
 	s.availability, s.stopServing = context.WithCancel(t.Context())
 	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)
@@ -63,7 +71,7 @@ func startTestServer(t *testing.T, maxConnectionCount int) *testServer {
 		return nil
 	}
 	server := &http.Server{Handler: mux, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
-	listener := s.admission.NewListener(server, s.network, config, logger)
+	listener := s.admission.NewListener(server, socket, config, logger)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return s

@@ -98,6 +98,13 @@ func (p *Pacer) SetMaxDelay(maxDelay time.Duration) {
 	p.options.MaxDelay = maxDelay
 }
 
+// SetMinRate changes [PacerOptions.MinRate].
+func (p *Pacer) SetMinRate(minRate float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.options.MinRate = minRate
+}
+
 // ScheduleRandomReturn is [Pacer.ScheduleReturn] for meters whose minDelay is an estimate that changes, which would make
 // their positions in a queue collide. The delay is uniform within spread after minDelay.
 func (p *Pacer) ScheduleRandomReturn(minDelay, spread time.Duration) time.Duration {
@@ -110,6 +117,18 @@ func (p *Pacer) ScheduleRandomReturn(minDelay, spread time.Duration) time.Durati
 	}
 	p.deferred.add(now, delay)
 	return delay
+}
+
+// GetCompletionRate returns the highest recent number of completions per second.
+func (p *Pacer) GetCompletionRate() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.shiftSamples(time.Now())
+	return p.findPeakRate()
+}
+
+func (p *Pacer) findPeakRate() float64 {
+	return float64(slices.Max(p.samples[:])) / rateSampleTime.Seconds()
 }
 
 // CountDeferred returns the number of meters whose return time has not come.
@@ -128,7 +147,7 @@ func (p *Pacer) GetBacklogTime() time.Duration {
 
 func (p *Pacer) computeReturnRate(now time.Time, minDelay time.Duration) float64 {
 	p.shiftSamples(now)
-	rate := max(p.options.Headroom*float64(slices.Max(p.samples[:]))/rateSampleTime.Seconds(), p.options.MinRate)
+	rate := max(p.options.Headroom*p.findPeakRate(), p.options.MinRate)
 	age := now.Sub(p.backlogStart)
 	isShortSurge := age < shortSurgeTime && p.deferred.count(now) < p.options.ShortQueueLength
 	if age < initialRateTime || isShortSurge || age < surgeTime && p.lastReturn.Sub(now) > minDelay+surgeHorizon {

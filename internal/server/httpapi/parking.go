@@ -36,7 +36,7 @@ const (
 // parkingOptions describes the wait of a parked request.
 type parkingOptions struct {
 	duration time.Duration // after which the request is served again, unless it is queued
-	// Every interval, the request gets an interim response if it is queued or isSignaled is set.
+	// Every interval, the request gets an interim response if it is queued or isSignaled is set. With isSignaled, duration starts once no meter is due for check-in.
 	interval   time.Duration
 	isSignaled bool
 	// onEnd is called once, before the request is served again or its connection is closed.
@@ -46,7 +46,7 @@ type parkingOptions struct {
 type parkedRequest struct {
 	parkingOptions
 	conn    *meterConn
-	replay  string // the request, with no header but the allowance
+	replay  string // the request, from [Call.formatReplay]
 	endTime time.Time
 	// isUnread says that replay is only the start of a request that no handler has seen.
 	isUnread, hasBody bool
@@ -69,8 +69,7 @@ func (c *Call) park(options parkingOptions, register func(*parkedRequest)) error
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // cannot fail
 	p := &parkedRequest{
 		parkingOptions: options, conn: conn, endTime: time.Now().Add(options.duration),
-		replay: fmt.Sprintf("GET %s HTTP/1.1\r\nHost: parked\r\n%s: %d\r\n\r\n%s",
-			c.request.URL.EscapedPath(), protocol.AllowanceHeader, c.GetAllowance()/time.Second, pipelined),
+		replay: c.formatReplay() + string(pipelined),
 	}
 	conn.admission.pool.park(conn.entry)
 	p.mutex.Lock()
@@ -79,6 +78,15 @@ func (c *Call) park(options parkingOptions, register func(*parkedRequest)) error
 	p.stopAvailability = context.AfterFunc(c.availability, p.resume)
 	register(p)
 	return nil
+}
+
+// formatReplay returns a copy of the request, with only the headers that affect its answer after the wait.
+func (c *Call) formatReplay() string {
+	replay := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: parked\r\n%s: %d\r\n", c.request.URL.EscapedPath(), protocol.AllowanceHeader, c.GetAllowance()/time.Second)
+	if stored, isValid := c.getStoredBundle(); isValid {
+		replay += protocol.StoredBundleHeader + ": " + stored.String() + "\r\n"
+	}
+	return replay + "\r\n"
 }
 
 // enqueue resumes the request once the server has room. It does not block.
@@ -96,7 +104,11 @@ func (p *parkedRequest) handleTimer() {
 	case time.Until(p.endTime) <= 0:
 		p.endLocked(false)
 	case p.isSignaled:
-		err = p.sendSignal(min(max(p.interval, p.conn.admission.estimateArrivalTime()/2), time.Until(p.endTime)))
+		arrivalTime := p.conn.admission.estimateArrivalTime()
+		if arrivalTime > 0 { // thousands of further polls would take the network from the meters that are due
+			p.endTime = time.Now().Add(p.duration + arrivalTime)
+		}
+		err = p.sendSignal(min(max(p.interval, arrivalTime/2), protocol.MaxWait, time.Until(p.endTime)))
 	default:
 		err = p.probeClient()
 		p.timer.Reset(min(p.interval, time.Until(p.endTime)))

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"container/list"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +30,12 @@ type Pool struct {
 	idle         list.List // of *poolEntry, longest idle first
 }
 
-// A gate lets a pool refuse new connections. It refuses only an owner that has about its share.
+// A gate lets a pool refuse new connections. Unless the network is congested, it refuses only an owner that has about its share.
 type gate interface {
 	// isBusy reports whether the pool must refuse them even below its limit.
 	isBusy() bool
+	// isCongested reports whether it must refuse the new connection conn, whatever its owner's share is.
+	isCongested(conn net.Conn) bool
 	// isOverloaded reports whether no further connection may be parked.
 	isOverloaded() bool
 	// refuseConnection closes such a connection, soon.
@@ -85,6 +88,9 @@ func (p *Pool) setSuspended(isSuspended bool) {
 
 // add returns the entry of conn, or nil if the gate refuses it. The caller must close evicted, which may be nil.
 func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicted *pooledConn) {
+	if p.gate != nil && p.gate.isCongested(conn.Conn) {
+		return nil, nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.gate != nil && p.gate.isBusy() && !p.isBelowShare(ownerName) {

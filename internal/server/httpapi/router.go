@@ -106,7 +106,12 @@ func setReturnTime(header http.Header, delay time.Duration) {
 
 // disconnect closes the connection after the response. A deferred meter that keeps its connection stays active, and
 // so keeps further meters from being admitted to a queue that is already long.
-func (c *Call) disconnect() { c.writer.Header().Set("Connection", "close") }
+func (c *Call) disconnect() {
+	c.writer.Header().Set("Connection", "close")
+	if conn := getMeterConn(c.request); conn != nil {
+		conn.corkUntilClose()
+	}
+}
 
 // Routers holds a server's routers, by who may call.
 type Routers struct {

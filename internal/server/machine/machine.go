@@ -48,9 +48,9 @@ type Definition[S wire.Message] struct {
 	NewState func() S
 	// Commands has one zero value per kind. A kind is its index, so the list is append-only.
 	Commands []Command[S]
-	// RetainsEntry, unless nil, takes an element of Commands. If it is true, such a command gets a private copy of
-	// its log entry, which it may keep.
-	RetainsEntry func(kind Command[S]) bool
+	// CopiesEntry is nil if no command keeps a part of its log entry. Otherwise it takes an element of Commands, and is
+	// true if such a command gets a private copy, and false if it shares the log's.
+	CopiesEntry func(kind Command[S]) bool
 	// OldSnapshotDecoders decode the snapshot format versions from 1 on. The state's Code method
 	// defines the version after them. The first must also encode; see [Machine.HashReplay].
 	OldSnapshotDecoders []func(S, *wire.Codec)
@@ -91,6 +91,14 @@ func (m *Machine[S]) Read(read func(S) error) error {
 	return read(m.state)
 }
 
+// Reallocate calls edit, which may move the state's values in memory and must not change them.
+func (m *Machine[S]) Reallocate(edit func(S)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	edit(m.state)
+	m.onChange(m.state)
+}
+
 // Query returns the result of read, which must not modify the state.
 func Query[S wire.Message, R any](m *Machine[S], read func(S) R) R {
 	m.mutex.RLock()
@@ -103,7 +111,7 @@ func (m *Machine[S]) Encode(command Command[S]) []byte {
 	kind := slices.IndexFunc(m.definition.Commands, func(candidate Command[S]) bool {
 		return reflect.TypeOf(candidate) == reflect.TypeOf(command)
 	})
-	return wire.Append([]byte{formatVersion, byte(kind)}, command)
+	return wire.Append(append(make([]byte, 0, 2+wire.MeasureSize(command)), formatVersion, byte(kind)), command)
 }
 
 // EncodeStateLoss implements [replica.StateMachine].
@@ -168,7 +176,7 @@ func (m *Machine[S]) Apply(entry []byte) error {
 
 // prepareCommand decodes entry, and returns the function that applies it.
 func (m *Machine[S]) prepareCommand(entry []byte) func(S) error {
-	if m.definition.matchesKind(entry, m.definition.RetainsEntry) {
+	if m.definition.matchesKind(entry, m.definition.CopiesEntry) {
 		entry = slices.Clone(entry)
 	}
 	command, payload, err := m.Decode(entry)

@@ -29,6 +29,23 @@ func listDegradationWarnings(status *control.Status) (warnings []string) {
 	return warnings
 }
 
+// listLossWarnings names each replica that loses far more packets than another of its group, and too few to be degraded.
+func listLossWarnings(status *control.Status) (warnings []string) {
+	const minLossFraction, minLossRatio = 0.03, 6
+	for _, group := range status.Groups {
+		for _, member := range group.Replicas {
+			loss := member.MeterLossFraction
+			if loss != nil && *loss >= minLossFraction && member.Degradation == "" && slices.ContainsFunc(group.Replicas, func(other control.MemberStatus) bool {
+				return other.MeterLossFraction != nil && *loss >= minLossRatio**other.MeterLossFraction
+			}) {
+				warnings = append(warnings, fmt.Sprintf("replica %d of %s at %s has retransmitted %.0f%% of its packets to the meters; repair its link",
+					member.ID, group.Name, member.PeerAddress, 100**loss))
+			}
+		}
+	}
+	return warnings
+}
+
 // ListRedundancyLosses names each available group that would lose its majority with one more replica.
 func (r *Report) ListRedundancyLosses() (losses []string) {
 	for _, group := range r.Groups {

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"strings"
 	"testing"
 
 	"blindcohort/internal/protocol/control"
@@ -15,6 +16,26 @@ func TestRedundancyLossNeedsABareMajority(t *testing.T) {
 		report := Report{Status: &control.Status{Groups: []control.GroupStatus{group}}}
 		if losses := report.ListRedundancyLosses(); len(losses) != test.expectedCount {
 			t.Errorf("%+v: the losses are %q", test, losses)
+		}
+	}
+}
+
+func TestLossWarningNamesAReplicaThatIsFarWorseThanAnother(t *testing.T) {
+	for _, test := range []struct {
+		fractions []*float64
+		expected  string
+	}{
+		{[]*float64{new(0.0), new(0.1), nil}, "replica 2 of shard-0 at b:1 has retransmitted 10% of its packets to the meters; repair its link"},
+		{[]*float64{new(0.0), new(0.02), new(0.0)}, ""},
+		{[]*float64{new(0.05), new(0.1), new(0.05)}, ""},
+		{[]*float64{nil, new(0.1), nil}, ""},
+	} {
+		group := control.GroupStatus{Name: "shard-0"}
+		for index, fraction := range test.fractions {
+			group.Replicas = append(group.Replicas, control.MemberStatus{PeerAddress: "b:1", ReplicaStatus: control.ReplicaStatus{ID: uint64(index + 1), MeterLossFraction: fraction}})
+		}
+		if actual := strings.Join(listLossWarnings(&control.Status{Groups: []control.GroupStatus{group}}), "\n"); actual != test.expected {
+			t.Errorf("the warnings are %q, expected %q", actual, test.expected)
 		}
 	}
 }

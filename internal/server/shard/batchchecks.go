@@ -12,7 +12,7 @@ import (
 // meter from the replica for the round.
 
 // findHeaderMismatches returns the uploads whose ciphertexts do not match their header hashes. An upload is in
-// at most 7 evaluations, so a wrong hash passes with probability below 2^-49, and otherwise ends its attempt.
+// at most 8 evaluations, so a wrong hash passes with probability below 2^-49, and otherwise ends its attempt.
 func findHeaderMismatches(parameters *lattice.Parameters, uploads []*verifiedUpload) (mismatches []*verifiedUpload) {
 	for chunk := range slices.Chunk(uploads, lattice.MaxHeaderBatchSize) {
 		mismatches = append(mismatches, findInvalidUploads(chunk, func(part []*verifiedUpload) bool {

@@ -7,8 +7,8 @@ import (
 
 // FillWindow makes every admission wait until release is called.
 func (s *Service) FillWindow() (release func()) {
-	require(s.transfers.window.TryAcquire(windowSize), "the window is in use")
-	return func() { s.transfers.window.Release(windowSize) }
+	require(s.transfers.window.slots.TryAcquire(maxWindowSize), "the window is in use")
+	return func() { s.transfers.window.slots.Release(maxWindowSize) }
 }
 
 // CorruptOpenBatch flips a bit in the body of the first ciphertext that waits for its batch.

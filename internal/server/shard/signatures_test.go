@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
@@ -33,6 +34,31 @@ func TestEachSignatureOfABatchHasItsOwnVerdict(t *testing.T) {
 			})
 		}
 		requests.Wait()
+	})
+}
+
+func TestOnlyABusyReplicaWaitsForAFullBatchDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			verifier signatureVerifier
+			requests sync.WaitGroup
+			check    = newSignatureChecks(1)[0]
+		)
+		for range 200 {
+			requests.Go(func() { verifier.verifySignature(check.key, check.digest, check.signature) })
+			time.Sleep(301 * time.Microsecond)
+		}
+		if size := verifier.lastSize.Load(); size < 30 {
+			t.Errorf("a batch of a busy replica has %d signatures, expected at least 30", size)
+		}
+		requests.Wait()
+		start := time.Now()
+		for range 20 {
+			verifier.verifySignature(check.key, check.digest, check.signature)
+		}
+		if elapsed := time.Since(start); elapsed > 3*maxSignatureBatchDelay {
+			t.Errorf("20 consecutive signatures took %v, expected at most %v", elapsed, 3*maxSignatureBatchDelay)
+		}
 	})
 }
 

@@ -96,7 +96,6 @@ func (t *transferTable) runLoaded(ctx context.Context, entry *transfer, work fun
 		return protocol.Errorf(protocol.Unavailable, "the upload of meter %d was not verified: %v", entry.meterID, err)
 	}
 	defer t.commitWindow.Release(weight)
-	entry.leaveWindow()
 	if entry.slot == nil {
 		return work()
 	}

@@ -4,12 +4,16 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
 )
+
+// moveTime is about how long a moved meter needs for its connection and another proof.
+const moveTime = 300 * time.Millisecond
 
 // uploadQueue lists the requests that wait for the transfer table's window, so that the last can move to another replica;
 // see [control.UploadMove]. The zero value is ready.
@@ -53,15 +57,17 @@ func (q *uploadQueue) waitInQueue(ctx context.Context, meterID identity.MeterID,
 	return nil
 }
 
-// moveUploads ends the wait of the last move.Count meters that have not been moved before.
-func (q *uploadQueue) moveUploads(move control.UploadMove) {
+// moveUploads ends the wait of the last move.Count meters that have not been moved before, except those that this
+// replica would admit within moveTime.
+func (t *transferTable) moveUploads(move control.UploadMove) {
+	q, keptCount := &t.queue, int(t.pacer.GetCompletionRate()*moveTime.Seconds())
 	refusal := &protocol.Error{Code: protocol.Unavailable, Message: "another replica has a shorter queue", NextAddress: move.Address}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.moved == nil {
 		q.moved = meterSet{}
 	}
-	for element := q.waiters.Back(); element != nil && move.Count > 0; element = element.Prev() {
+	for element, index := q.waiters.Back(), q.waiters.Len()-1; index >= keptCount && move.Count > 0; element, index = element.Prev(), index-1 {
 		if waiter, _ := element.Value.(*queuedUpload); !q.moved[waiter.meterID] {
 			q.moved[waiter.meterID] = true
 			waiter.cancel(refusal)
@@ -75,6 +81,6 @@ func (s *Service) serveUploadMove(ctx context.Context, call *httpapi.Call) error
 	if err := call.ReadMessage(ctx, maxSmallMessageSize, &move); err != nil {
 		return err
 	}
-	s.transfers.queue.moveUploads(move)
+	s.transfers.moveUploads(move)
 	return nil
 }

@@ -67,7 +67,7 @@ func (s *session) addUsage(exchange *history.Exchange, endTime time.Time) {
 	usage.sums[featureRequestSize] += int64(exchange.Request.Size)
 	usage.sums[featureResponseSize] += int64(exchange.Response.Size)
 	usage.sums[featureResumeOffset] += int64(exchange.ResumeOffset)
-	usage.sums[featurePathChecksum] += int64(crc32.ChecksumIEEE([]byte(exchange.Path)))
+	usage.sums[featurePathChecksum] += int64(crc32.ChecksumIEEE([]byte(exchange.Path + exchange.StoredBundle)))
 	usage.sums[featureDuration] += int64(endTime.Sub(exchange.StartTime))
 	if !s.lastEndTime.IsZero() {
 		usage.sums[featureDelay] += int64(exchange.StartTime.Sub(s.lastEndTime))

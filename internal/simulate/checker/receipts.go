@@ -8,6 +8,7 @@ import (
 
 	"blindcohort/internal/crypto/merkle"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/history"
@@ -74,6 +75,13 @@ func checkReceipt(r *round, meterID identity.MeterID, isIssued bool, finding *Fi
 	}
 }
 
+// mayWithholdReceipts reports whether the round never ended, or was abandoned, before any decryption.
+// Its receipts may then still have waited for key holders to store their checkpoint.
+func (r *round) mayWithholdReceipts() bool {
+	isIncomplete := r.result == nil || r.result.Summary.Outcome == control.Abandoned && !r.isPublished()
+	return isIncomplete && len(r.listSenders(protocol.KindGate)) == 0 && len(r.listSenders(protocol.KindRelease)) == 0
+}
+
 // checkInclusion verifies that the verifiers attested to exactly the receipts that meters got. This also
 // covers rounds and slots that release nothing.
 func checkInclusion(r *round, finding *Finding) {
@@ -86,14 +94,18 @@ func checkInclusion(r *round, finding *Finding) {
 		rangeIndex := protocol.AssignPartition(meterID, rangeCount)
 		leaves[rangeIndex] = append(leaves[rangeIndex], r.receipts[meterID].ComputeDigest())
 	}
-	roots := map[int]wire.Digest{}
+	roots, mayWithholdReceipts := map[int]wire.Digest{}, r.mayWithholdReceipts()
 	for _, sent := range r.attestations {
 		summary, expected := &sent.summary, leaves[sent.summary.RangeIndex]
 		if _, ok := roots[summary.RangeIndex]; !ok {
 			roots[summary.RangeIndex] = merkle.ComputeRoot(expected)
 			finding.addEvidence(len(expected))
 		}
-		if summary.RangeCount != rangeCount || summary.ContributorCount != len(expected) || summary.ReceiptRoot != roots[summary.RangeIndex] {
+		if mayWithholdReceipts && summary.RangeCount == rangeCount && summary.ContributorCount > len(expected) {
+			if !slices.Contains(finding.UncheckedRounds, finding.location) {
+				finding.UncheckedRounds = append(finding.UncheckedRounds, finding.location)
+			}
+		} else if summary.RangeCount != rangeCount || summary.ContributorCount != len(expected) || summary.ReceiptRoot != roots[summary.RangeIndex] {
 			finding.addViolation("verifier %d attested to %d contributors in range %d, which are not the %d meters with receipts",
 				sent.meterID, summary.ContributorCount, summary.RangeIndex, len(expected))
 		}

@@ -20,7 +20,7 @@ type Finding struct {
 	EvidenceUnit   string
 	ViolationCount int
 	Examples       []string // the first violations
-	// UncheckedRounds names the rounds whose receipts were lost with a majority of a group's disks.
+	// UncheckedRounds names the rounds whose receipts were lost with a majority of a group's disks, or withheld until the round's end.
 	UncheckedRounds []string
 
 	location string // prefix of the next violation
@@ -103,7 +103,7 @@ func (r *Report) Print(output io.Writer) error {
 			fmt.Fprintf(table, "violation of %s: %s\n", finding.Name, example)
 		}
 		for _, location := range finding.UncheckedRounds {
-			fmt.Fprintf(table, "no evidence for %s: %s: its receipts were lost with a majority of the disks\n", finding.Name, location)
+			fmt.Fprintf(table, "no evidence for %s: %s: its receipts were lost with a majority of the disks, or were never issued\n", finding.Name, location)
 		}
 	}
 	return table.Flush()

@@ -28,6 +28,7 @@ var (
 		"Resend":            regexp.MustCompile(`^1$`),
 		"Prefer":            regexp.MustCompile(`^date$`),
 		"Receipt":           regexp.MustCompile(`^[A-Za-z0-9+/]{144}$`),
+		"Stored-Bundle":     regexp.MustCompile(`^[0-9]+-[0-9a-f]{1,16}$`),
 		"Range":             regexp.MustCompile(`^bytes=[0-9]+-$`),
 		"If-Range":          regexp.MustCompile(`^"[0-9a-f]+"$`),
 	}

@@ -114,6 +114,7 @@ type Exchange struct {
 	StartTime    time.Time      `json:"start_time"`
 	ResumeOffset int            `json:"resume_offset,omitempty"` // of a continued download
 	Receipt      string         `json:"receipt,omitempty"`       // the value of [protocol.ReceiptHeader]
+	StoredBundle string         `json:"stored_bundle,omitempty"` // the value of [protocol.StoredBundleHeader]
 	Request      Body           `json:"request,omitzero"`
 	Status       int            `json:"status,omitempty"` // zero if no response header arrived
 	Response     Body           `json:"response,omitzero"`

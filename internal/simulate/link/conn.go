@@ -257,8 +257,16 @@ func (c *conn) resetTransport() {
 	_ = c.closeTransport(ErrReset) // fails only if it is closed already
 }
 
+// SetKeepAliveConfig passes the option to the transport, if that has it.
+func (c *conn) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	return sendqueue.SetKeepAliveConfig(c.transport, config)
+}
+
 // SetLinger passes the option to the transport, if that has it.
 func (c *conn) SetLinger(seconds int) error { return sendqueue.SetLinger(c.transport, seconds) }
+
+// DelayNextAcknowledgments passes the option to the transport.
+func (c *conn) DelayNextAcknowledgments() { sendqueue.DelayNextAcknowledgments(c.transport) }
 
 // closeTransport makes current and future calls fail with reason, unless c is
 // already closed.

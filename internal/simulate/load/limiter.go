@@ -22,12 +22,12 @@ const (
 type uploadLimiter struct{ slots *semaphore.Weighted }
 
 func newUploadLimiter(parameters *lattice.Parameters, memoryLimit int64) *uploadLimiter {
-	// A meter holds its noised plaintext before and after rounding, its ciphertext and the stored copy of that.
+	// A meter holds its noised plaintext before and after rounding, at a byte per value, its ciphertext and the stored copy of that.
 	// Its proof and the three copies of its witness are about twice the ciphertext. Between proof steps it
 	// keeps its Merkle leaves.
 	const leavesSize = 192 << 10
 	spec := parameters.GetSpec()
-	size := int64(8*spec.SlotCount*spec.Dimension + 4*parameters.GetCiphertextSize() + leavesSize)
+	size := int64(2*spec.SlotCount*spec.Dimension + 4*parameters.GetCiphertextSize() + leavesSize)
 	return &uploadLimiter{semaphore.NewWeighted(max(memoryLimit/uploadMemoryDivisor/size, 1))}
 }
 

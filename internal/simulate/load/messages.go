@@ -8,6 +8,7 @@ package load
 import (
 	"time"
 
+	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/device"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
@@ -94,6 +95,8 @@ type MeterResult struct {
 	HasEncrypted bool
 	HasReceipt   bool
 	Slot, Weight int // of the encrypted contribution; a changed upload has weight 0
+	// Outcome is the meter's own, or empty if the round ended before its participation did.
+	Outcome meter.Outcome
 
 	Dishonesty       scenario.Behavior // empty if the meter is honest
 	HasInvalidUpload bool              // no replica may issue a receipt for it
@@ -137,12 +140,13 @@ func (s *SlotSum) Add(other SlotSum) {
 }
 
 // addVector adds values to sum, which is allocated if it is empty.
-func addVector[T int32 | int64](sum []int64, values []T) []int64 {
+func addVector[T int8 | int64](sum []int64, values []T) []int64 {
 	if len(sum) == 0 {
 		sum = make([]int64, len(values))
 	}
+	target := sum[:len(values)]
 	for index, value := range values {
-		sum[index] += int64(value)
+		target[index] += int64(value)
 	}
 	return sum
 }

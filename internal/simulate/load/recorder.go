@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"blindcohort/internal/crypto/lattice/encrypt"
 	"blindcohort/internal/meter/keyholder"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
@@ -58,6 +59,12 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 	if request.Receipt != nil {
 		exchange.Receipt = protocol.FormatReceiptHeader(request.Receipt)
 	}
+	if request.StoredBundle != nil {
+		exchange.StoredBundle = request.StoredBundle.String()
+	}
+	if response.Announcement != nil {
+		exchange.Route = protocol.RouteBundle
+	}
 	maxDataSize := smallBodySize
 	if request.Route.HasRecord() {
 		maxDataSize = protocol.MaxRecordSize
@@ -71,9 +78,9 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 	if exchange.IsDiscarded = errors.Is(err, errDiscarded); err != nil && !exchange.IsDiscarded {
 		exchange.Error = err.Error()
 	}
-	if hash := exchange.Response.Hash; exchange.Error == "" && response.Status == http.StatusOK && slices.Contains(resourceRoutes, request.Route) {
+	if hash := exchange.Response.Hash; exchange.Error == "" && response.Status == http.StatusOK && slices.Contains(resourceRoutes, exchange.Route) {
 		if _, isKnown := r.resourceHashes.LoadOrStore(string(hash), nil); !isKnown {
-			r.writer.Write(history.Record{Round: s.round.id, Resource: &history.Resource{Route: request.Route, Hash: hash, Data: response.Body}})
+			r.writer.Write(history.Record{Round: s.round.id, Resource: &history.Resource{Route: exchange.Route, Hash: hash, Data: response.Body}})
 		}
 	}
 	r.write(s, history.Record{Time: endTime, Exchange: &exchange})
@@ -125,18 +132,17 @@ func (r *recorder) recordTraining(s *session, readings []float32, trained learne
 	}
 }
 
-func (r *recorder) recordContribution(s *session) {
+func (r *recorder) recordContribution(s *session, contribution encrypt.Contribution, noised *encrypt.Noised) {
 	if r == nil {
 		return
 	}
-	contribution, noised := s.plaintext.contribution, s.plaintext.noised
 	record := history.Contribution{Slot: contribution.Slot, Weight: contribution.Weight, Counts: noised.Counts, Quantized: history.Project(contribution.Values)}
 	record.Dishonesty, record.IsInvalid = string(s.behavior.Dishonesty), s.getResult().HasInvalidUpload
 	for _, values := range noised.Values {
 		record.Noised = append(record.Noised, history.Project(values))
 	}
-	for _, values := range s.plaintext.unrounded.Values {
-		record.Unrounded = append(record.Unrounded, history.Project(values))
+	for _, vector := range s.plaintext.unrounded {
+		record.Unrounded = append(record.Unrounded, history.Project(vector.expandValues()))
 	}
 	r.write(s, history.Record{Contribution: &record})
 	if s.isSample {

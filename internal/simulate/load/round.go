@@ -188,20 +188,7 @@ func (r *round) finish() RoundResult {
 func (r *round) addPlaintext(plaintext *plaintext) {
 	r.resultMutex.Lock()
 	defer r.resultMutex.Unlock()
-	for slot := range r.result.Sums {
-		sum := &r.result.Sums[slot]
-		sum.Noised = addVector(sum.Noised, plaintext.noised.Values[slot])
-		sum.Count += int64(plaintext.noised.Counts[slot])
-		if plaintext.isDishonest {
-			continue
-		}
-		sum.Noise = addVector(sum.Noise, plaintext.unrounded.Values[slot])
-		if slot == plaintext.contribution.Slot {
-			for index, value := range plaintext.contribution.Values {
-				sum.Noise[index] -= int64(value)
-			}
-		}
-	}
+	plaintext.addTo(r.result.Sums)
 }
 
 // checkBundleContent reports a violation if another meter got other content under the same version.

@@ -52,8 +52,8 @@ type session struct {
 	earlyRecords []history.Record // of a prefetch
 	idleMeter    *meter.Meter     // has run since before the round, or is nil
 	disk         disk
-	plaintext    *plaintext      // from encryption until the upload's outcome is known
-	unrounded    *encrypt.Noised // of the encryption in progress
+	plaintext    *plaintext   // from encryption until the upload's outcome is known
+	unrounded    compactSlots // of the encryption in progress
 	receipt      *protocol.Receipt
 	random       rand.PCG
 	uploadState
@@ -61,15 +61,6 @@ type session struct {
 	mutex    sync.Mutex
 	result   MeterResult
 	cpuTimes map[device.Activity]time.Duration
-}
-
-// plaintext is what a meter encrypted.
-type plaintext struct {
-	contribution encrypt.Contribution
-	noised       *encrypt.Noised
-	unrounded    *encrypt.Noised // noised, without the rounding errors of the body and without any dishonest change
-	disk         disk            // holds the upload, even if a fault has replaced the meter's disk since
-	isDishonest  bool            // noised is not the contribution plus noise
 }
 
 func (s *session) updateResult(update func(*MeterResult)) {
@@ -131,6 +122,7 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 		s.acceptReceipt(result.Receipt)
 		switch {
 		case err == nil && result.Round >= s.round.id:
+			s.updateResult(func(meterResult *MeterResult) { meterResult.Outcome = result.Outcome })
 			s.pollForResult(ctx, instance)
 			return true
 		case ctx.Err() != nil:
@@ -177,8 +169,8 @@ func (s *session) newMeterConfig(storage store.Store, network client.Options) me
 		OnBundle:     s.checkBundle,
 	}
 	hooks := testhooks.Edit(&config)
-	hooks.OnNoise = func(unrounded *encrypt.Noised) { s.unrounded = unrounded }
-	hooks.OnEncrypt, hooks.TamperWithDeal = s.keepPlaintext, s.editDealSecrets
+	hooks.OnNoise = func(unrounded *encrypt.Noised) { s.unrounded = newCompactSlots(unrounded) }
+	hooks.OnUpload, hooks.TamperWithDeal = s.keepPlaintext, s.editDealSecrets
 	if s.behavior.Dishonesty != "" {
 		hooks.Tamper, hooks.TamperWithCounts = s.tamperWithUpload, s.tamperWithCounts
 	}
@@ -217,6 +209,7 @@ func (s *session) acceptReceipt(receipt *protocol.Receipt) {
 		return
 	}
 	s.round.addPlaintext(s.plaintext)
+	s.plaintext.release()
 	s.plaintext, s.receipt = nil, receipt
 	s.updateResult(func(result *MeterResult) { result.HasReceipt = true })
 }
@@ -226,8 +219,8 @@ func (s *session) keepPlaintext(_ protocol.RoundID, contribution encrypt.Contrib
 	if isDishonest {
 		contribution.Weight = 0
 	}
-	s.plaintext, s.unrounded = &plaintext{contribution, noised, s.unrounded, s.disk, isDishonest}, nil
-	s.round.recorder.recordContribution(s)
+	s.plaintext, s.unrounded = newPlaintext(contribution, noised, s.unrounded, s.disk, isDishonest), nil
+	s.round.recorder.recordContribution(s, contribution, noised)
 	s.updateResult(func(result *MeterResult) {
 		if result.HasEncrypted {
 			s.round.addViolation(s.home.ID, "encrypted twice")

@@ -56,8 +56,7 @@ func (r *round) contactServers(ctx context.Context, addresses []string, pollEnd 
 	defer session.Close()
 	current := []any{r.id, protocol.PhaseIdle}
 	for _, request := range []client.Request{
-		{Route: protocol.RouteAnnouncement, Arguments: current},
-		{Route: protocol.RouteBundle, Arguments: []any{r.id - 1}, MaxResponseSize: maxBundleSize},
+		{Route: protocol.RouteAnnouncement, Arguments: current, StoredBundle: &protocol.StoredBundle{Version: r.id - 1}, MaxResponseSize: maxBundleSize},
 		{Route: protocol.RouteAnnouncement, Arguments: current, NeedsDate: true},
 	} {
 		if _, err := session.Send(ctx, request); err != nil {

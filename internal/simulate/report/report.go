@@ -76,7 +76,11 @@ type Round struct {
 	ResultCount   int     `json:"result_count,omitzero"`
 	ResultSeconds float64 `json:"result_s,omitzero"`
 	Receipts
-	Links []Link `json:"links"`
+	// MissedCounts holds the eligible meters without a receipt, by the result of [classifyMiss].
+	MissedCounts map[string]int `json:"missed_counts"`
+	// MissedCountsByLoad holds the same meters by load process. One large value points to a slow load machine.
+	MissedCountsByLoad []int  `json:"missed_counts_by_load"`
+	Links              []Link `json:"links"`
 
 	DishonestReceiptCount int `json:"dishonest_receipt_count"`
 	// The dishonest meters that the cluster's status lists for this round.

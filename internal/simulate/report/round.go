@@ -74,6 +74,8 @@ func (b *Builder) AddRound(evidence Evidence) *Round {
 		DurationSeconds:        evidence.Duration.Seconds(),
 		PrefetchSeconds:        evidence.PrefetchTime.Seconds(),
 		PhaseSeconds:           map[string]float64{},
+		MissedCounts:           map[string]int{},
+		MissedCountsByLoad:     make([]int, len(evidence.Loads)),
 		RosterCount:            summary.RosterCount,
 		ServerCPUSeconds:       evidence.Servers.CPUSeconds,
 		ServerPeakRSSBytes:     evidence.Servers.PeakRSSBytes,
@@ -158,8 +160,12 @@ func (c *roundCheck) countReceipts() {
 			eligibleCounts[attributes.LinkIndex]++
 			if meter.HasReceipt {
 				receiptCounts[attributes.LinkIndex]++
-			} else if !c.receiptedMeters[meter.MeterID] {
-				neverReceiptedCounts[attributes.LinkIndex]++
+			} else {
+				r.MissedCounts[classifyMiss(&meter)]++
+				r.MissedCountsByLoad[c.population.SelectProcess(meter.MeterID, len(c.Loads))]++
+				if !c.receiptedMeters[meter.MeterID] {
+					neverReceiptedCounts[attributes.LinkIndex]++
+				}
 			}
 		}
 		if meter.HasEncrypted {

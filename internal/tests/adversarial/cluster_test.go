@@ -10,7 +10,6 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
-	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/tests/clustertest"
 )
@@ -58,7 +57,8 @@ func uploadForgery(ctx context.Context, cluster *clustertest.Cluster, breached *
 func TestGarbageOfBreachedReplicaPublishesNothingAndHaltsTraining(t *testing.T) {
 	t.Parallel()
 	skipIfShort(t)
-	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: requireEveryUpload})
+	// No round may be sealed without the stolen meter's ciphertext.
+	cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount, EditRequest: clustertest.RequireEveryUpload})
 	breached := breachReplica(t, cluster)
 	ctx := cluster.NewContext()
 	stolen := enrollee{cluster.Homes[0].Config.Keys, cluster.Homes[0].Config.Credential}
@@ -116,6 +116,3 @@ func fetchBundle(ctx context.Context, cluster *clustertest.Cluster, version prot
 	cluster.Check(session.Fetch(ctx, client.Request{Route: protocol.RouteBundle, Arguments: []any{version}, MaxResponseSize: 1 << 20}, &bundle))
 	return bundle
 }
-
-// requireEveryUpload keeps the round from being sealed without the stolen meter's ciphertext.
-func requireEveryUpload(request *policy.Request) { request.MinUploadFraction = 1 }

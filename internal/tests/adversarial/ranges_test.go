@@ -94,6 +94,22 @@ func TestVerifierFetchesOnlyTheRemainderAfterTheSeal(t *testing.T) {
 	})
 }
 
+func TestVerifierCompletesItsRangeDuringTheSumAndSignsAfterIt(t *testing.T) {
+	t.Parallel()
+	getRecording(t).attested.resume(t, func(s *script) {
+		s.buildRanges()
+		attest := s.followUploads(2)
+		s.enterPhase(protocol.PhaseSeal)
+		sealedSize := s.sumResponseSizes(protocol.RouteRange)
+		if sealedSize == 0 || len(s.attestations) > 0 {
+			s.t.Fatalf("the verifier fetched %d bytes and sent %d attestations in the seal phase, expected only the download", sealedSize, len(s.attestations))
+		}
+		if s.expectOneAttestation(attest); s.sumResponseSizes(protocol.RouteRange) != sealedSize {
+			s.t.Error("the verifier fetched a page in the attest phase, expected none")
+		}
+	})
+}
+
 // Each edit makes the pages before the seal invalid. The verifier must keep nothing of them.
 func TestInvalidEarlyPageDoesNotReachTheSummary(t *testing.T) {
 	t.Parallel()

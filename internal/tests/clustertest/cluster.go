@@ -59,6 +59,10 @@ var Schedule = control.Schedule{
 	RoundTimeout:  time.Hour,
 }
 
+// RequireEveryUpload is an [Options.EditRequest] under which no round is published without a receipt for every meter of its roster.
+// Otherwise the uploads close without the last 1.5% of the roster if those stall for a second, as they can on a busy machine.
+func RequireEveryUpload(request *policy.Request) { request.MinUploadFraction = 1 }
+
 // Start starts a cluster and enrolls its meters. It stops when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
@@ -191,6 +195,17 @@ func (c *Cluster) WaitForOpening(ctx context.Context, minRound protocol.RoundID)
 	})
 	c.Check(err)
 	return round
+}
+
+// KeepUploadsOpen waits until the open round's check-in has closed, and then makes its uploads wait for the whole roster. Under [Schedule],
+// which the caller must restore before another round, they close without the last few meters if those stall for a second.
+func (c *Cluster) KeepUploadsOpen(ctx context.Context) {
+	c.t.Helper()
+	_, err := c.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase != protocol.PhaseCheckIn.String() })
+	c.Check(err)
+	schedule := Schedule
+	schedule.StallTimeout = time.Hour
+	c.Check(control.Retry(ctx, func() error { return c.SetSchedule(ctx, schedule) }))
 }
 
 // WaitForVersion waits until every replica has a version of at least minVersion, and returns that version.

@@ -82,11 +82,7 @@ func isClosed(channel <-chan struct{}) bool {
 // advanceToUpload returns when the home is about to upload. The phase then waits for it.
 func (r *heldRound) advanceToUpload() {
 	close(r.released[protocol.RouteCheckIn])
-	_, err := r.WaitForStatus(r.ctx, func(status *control.Status) bool { return status.Phase != protocol.PhaseCheckIn.String() })
-	r.Check(err)
-	schedule := clustertest.Schedule
-	schedule.StallTimeout = time.Hour
-	r.Check(control.Retry(r.ctx, func() error { return r.SetSchedule(r.ctx, schedule) }))
+	r.KeepUploadsOpen(r.ctx)
 
 	<-r.held
 	rebooted, err := meter.New(r.home.Config)

@@ -72,9 +72,11 @@ func (s operatorShell) runMeasurementRound(ctx context.Context, flags string, ho
 		for _, home := range homes {
 			tasks.Go(func() { home.Participate(ctx) })
 		}
+		s.KeepUploadsOpen(ctx)
 	}
 	tasks.Wait()
 	s.Check(commandErr)
+	s.Check(control.Retry(ctx, func() error { return s.SetSchedule(ctx, clustertest.Schedule) }))
 	summary := s.WaitForSummary(ctx, idle.Round)
 	if s.CheckTotals(ctx, summary); summary.ReceiptCount != measuredRosterSize || !summary.IsMeasurement || summary.Slots[1].Released {
 		s.t.Fatalf("the round is %+v, expected a measurement with %d receipts that refuses slot 1", summary, measuredRosterSize)

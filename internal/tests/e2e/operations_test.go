@@ -197,7 +197,7 @@ func TestRestoreIntoEmptyCluster(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs two whole rounds")
 	}
-	s := newOperatorShell(t, clustertest.Options{})
+	s := newOperatorShell(t, clustertest.Options{EditRequest: clustertest.RequireEveryUpload})
 	ctx, directory := s.NewContext(), t.TempDir()
 	before := s.RunRound(ctx)
 	backupPath := filepath.Join(directory, "models.backup")

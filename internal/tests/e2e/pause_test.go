@@ -10,7 +10,7 @@ import (
 // The roster needs every home, and each has a request open that the shard holds for longer than usual.
 func TestFleetWakesWhenTheOperatorResumes(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{EditRequest: clustertest.RequireEveryUpload})
 	ctx := cluster.NewContext()
 	wait := cluster.StartHomes(ctx)
 	_, err := cluster.WaitForStatus(ctx, func(status *control.Status) bool {

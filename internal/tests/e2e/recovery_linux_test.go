@@ -21,7 +21,6 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
-	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/tests/clustertest"
 )
 
@@ -41,7 +40,7 @@ func newRecoveryShell(t *testing.T) *recoveryShell {
 	r.operatorShell = newOperatorShell(t, clustertest.Options{
 		MeterCount: 400, Authority: issuer,
 		ExpectsServerFailures: true, // a revoked replica exits if the task reaches it
-		EditRequest:           func(request *policy.Request) { request.MinUploadFraction = 1 },
+		EditRequest:           clustertest.RequireEveryUpload,
 	})
 	page, err := os.ReadFile("../../../docs/recovery.md")
 	r.Check(errors.Join(err, os.Symlink(r.Layout.Directory, filepath.Join(r.directory, "cluster"))))

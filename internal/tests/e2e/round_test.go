@@ -11,7 +11,7 @@ import (
 
 func TestRoundsReleaseExactTotals(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2})
+	cluster := clustertest.Start(t, clustertest.Options{ShardCount: 2, EditRequest: clustertest.RequireEveryUpload})
 	ctx := cluster.NewContext()
 	for range 2 {
 		summary := cluster.RunRound(ctx)

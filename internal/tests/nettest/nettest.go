@@ -3,6 +3,7 @@ package nettest
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -78,7 +79,10 @@ func (n *Network) relayBytes(destination, source net.Conn, lastUnix *atomic.Int6
 		n.byteCount.Add(int64(size + segmentOverhead))
 		if n.dropTime == 0 || time.Since(time.Unix(lastUnix.Load(), 0)) < n.dropTime {
 			lastUnix.Store(time.Now().Unix())
-			_, _ = destination.Write(buffer[:size]) // the other direction ends the connection
+			if _, err := destination.Write(buffer[:size]); err != nil {
+				_, _ = io.Copy(io.Discard, source) // uncounted, until the other direction ends the connection
+				return
+			}
 		}
 	}
 }

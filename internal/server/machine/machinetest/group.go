@@ -28,6 +28,8 @@ type Group[S wire.Message] struct {
 	followers [2]follower[S]
 	log       []committedEntry
 	pending   []proposal
+
+	definition machine.Definition[S]
 }
 
 type follower[S wire.Message] struct {
@@ -50,6 +52,7 @@ type committedEntry struct {
 // NewGroup returns a faulty group that calls onChange with the leader's state after every entry.
 func NewGroup[S wire.Message](random Random, coverage Coverage, definition machine.Definition[S], onChange func(S)) *Group[S] {
 	g := &Group[S]{IsFaulty: true, SnapshotRate: 0.05, random: random, coverage: coverage, leader: machine.New(definition, onChange)}
+	g.definition = definition
 	for index := range g.followers {
 		g.followers[index].machine = machine.New(definition, func(S) {})
 	}
@@ -124,8 +127,12 @@ func (g *Group[S]) resolveProposal() {
 	}
 }
 
-// applyEntry overwrites the machine's copy of the entry afterwards, as a log that reuses buffers does.
-func applyEntry[S wire.Message](m *machine.Machine[S], entry []byte) error {
+// applyEntry overwrites the machine's copy of the entry afterwards. A command that shares the log's entry gets entry itself,
+// so a change to it reaches the replicas that apply it later.
+func applyEntry[S wire.Message](definition *machine.Definition[S], m *machine.Machine[S], entry []byte) error {
+	if command, _, err := definition.Decode(entry); err == nil && definition.CopiesEntry != nil && !definition.CopiesEntry(command) {
+		return m.Apply(entry)
+	}
 	buffer := slices.Clone(entry)
 	defer clear(buffer)
 	return m.Apply(buffer)
@@ -139,7 +146,7 @@ func (g *Group[S]) commitEntry(entry []byte) error {
 	if g.random.DrawEvent(g.SnapshotRate) {
 		before = g.leader.Snapshot()
 	}
-	verdict := applyEntry(g.leader, entry)
+	verdict := applyEntry(&g.definition, g.leader, entry)
 	committed := committedEntry{entry: entry, verdict: protocol.GetCode(verdict)}
 	Require(verdict == nil || committed.verdict != 0, "verdict %q has no code", verdict)
 	g.coverage["entries"]++
@@ -147,7 +154,7 @@ func (g *Group[S]) commitEntry(entry []byte) error {
 		committed.snapshot = g.leader.Snapshot()
 		Require(verdict == nil || bytes.Equal(before, committed.snapshot), "a command changed the state although its verdict is %q", verdict)
 		g.log = append(g.log, committed)
-		committed.verdict = protocol.GetCode(applyEntry(g.leader, entry))
+		committed.verdict = protocol.GetCode(applyEntry(&g.definition, g.leader, entry))
 		Require(bytes.Equal(g.leader.Snapshot(), committed.snapshot), "repeating an entry of kind %d changed the state", entry[1])
 	}
 	g.log = append(g.log, committed)
@@ -171,7 +178,7 @@ func (g *Group[S]) stepFollower(f *follower[S]) {
 	for f.appliedCount < len(g.log) && (!g.IsFaulty || !f.isStalled && g.random.DrawEvent(0.8)) {
 		next := &g.log[f.appliedCount]
 		f.appliedCount++
-		if verdict := applyEntry(f.machine, next.entry); protocol.GetCode(verdict) != next.verdict {
+		if verdict := applyEntry(&g.definition, f.machine, next.entry); protocol.GetCode(verdict) != next.verdict {
 			panic(fmt.Sprintf("entry %d has verdict %v on a follower and code %d on the leader", f.appliedCount, verdict, next.verdict))
 		}
 		Require(next.snapshot == nil || bytes.Equal(f.machine.Snapshot(), next.snapshot), "a follower differs from the leader after entry %d", f.appliedCount)

@@ -39,7 +39,7 @@ func (r Released[S]) Check(t *testing.T) {
 		}
 		replay := func(t *testing.T, m *machine.Machine[S]) {
 			for index, entry := range r.Release.ReadLog(t, name+".log") {
-				if err := applyEntry(m, entry); err != nil {
+				if err := applyEntry(&r.Definition, m, entry); err != nil {
 					t.Fatalf("entry %d, which the release accepted, is refused: %v", index, err)
 				}
 			}

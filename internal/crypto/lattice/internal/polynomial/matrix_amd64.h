@@ -23,24 +23,46 @@
 	visit((AX)(R8*2), x6);   \
 	visit((AX)(R9*1), x7)
 
-// Each layer applies a butterfly to two registers and to the twiddle with an index from a base.
-#define OUTER_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
-	butterfly(x0, x4, 0, R10); \
-	butterfly(x1, x5, 0, R10); \
-	butterfly(x2, x6, 0, R10); \
-	butterfly(x3, x7, 0, R10)
+// VISIT_TWIDDLES applies a macro to each of the seven twiddles below the node, as an index from a base, and to the
+// operands for its value and its quotient. Each instruction set defines those.
+#define VISIT_TWIDDLES(visit) \
+	visit(0, R10, W1, Q1); \
+	visit(0, R11, W2, Q2); \
+	visit(1, R11, W3, Q3); \
+	visit(0, R12, W4, Q4); \
+	visit(1, R12, W5, Q5); \
+	visit(2, R12, W6, Q6); \
+	visit(3, R12, W7, Q7)
 
-#define MIDDLE_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
-	butterfly(x0, x2, 0, R11); \
-	butterfly(x1, x3, 0, R11); \
-	butterfly(x4, x6, 1, R11); \
-	butterfly(x5, x7, 1, R11)
+// The layers apply a butterfly to two registers and a twiddle. Within a layer, those with the longest chain of dependent
+// multiplications come first.
+#define FORWARD_LAYERS(outer, middle, inner, x0, x1, x2, x3, x4, x5, x6, x7) \
+	outer(x2, x6, W1, Q1);  \
+	outer(x3, x7, W1, Q1);  \
+	outer(x0, x4, W1, Q1);  \
+	outer(x1, x5, W1, Q1);  \
+	middle(x1, x3, W2, Q2); \
+	middle(x5, x7, W3, Q3); \
+	middle(x0, x2, W2, Q2); \
+	middle(x4, x6, W3, Q3); \
+	inner(x0, x1, W4, Q4);  \
+	inner(x2, x3, W5, Q5);  \
+	inner(x4, x5, W6, Q6);  \
+	inner(x6, x7, W7, Q7)
 
-#define INNER_LAYER(butterfly, x0, x1, x2, x3, x4, x5, x6, x7) \
-	butterfly(x0, x1, 0, R12); \
-	butterfly(x2, x3, 1, R12); \
-	butterfly(x4, x5, 2, R12); \
-	butterfly(x6, x7, 3, R12)
+#define INVERSE_LAYERS(inner, middle, outer, x0, x1, x2, x3, x4, x5, x6, x7) \
+	inner(x0, x1, W4, Q4);  \
+	inner(x2, x3, W5, Q5);  \
+	inner(x4, x5, W6, Q6);  \
+	inner(x6, x7, W7, Q7);  \
+	middle(x0, x2, W2, Q2); \
+	middle(x4, x6, W3, Q3); \
+	middle(x1, x3, W2, Q2); \
+	middle(x5, x7, W3, Q3); \
+	outer(x0, x4, W1, Q1);  \
+	outer(x2, x6, W1, Q1);  \
+	outer(x1, x5, W1, Q1);  \
+	outer(x3, x7, W1, Q1)
 
 // NEXT_VECTOR advances by size bytes in every row, and sets the zero flag at their end.
 #define NEXT_VECTOR(size) \

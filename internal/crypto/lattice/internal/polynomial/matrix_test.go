@@ -140,8 +140,8 @@ func TestSumProductsMatchesBigIntegers(t *testing.T) {
 
 func TestSumProductBlockMatchesSumProducts(t *testing.T) {
 	random := rand.New(rand.NewPCG(8, 8))
-	for _, length := range []int{0, 1, 8, 13, 512, MaxProductCount} {
-		for _, bound := range []uint64{2, 1 << 26, 1 << 27, 1 << 50, 1 << 51} {
+	for _, length := range []int{0, 2, 8, 14, 16, 512, MaxProductCount} {
+		for _, bound := range []uint64{2, 1 << 26, 1 << 27, 1 << 50} {
 			left, right := generatePolynomial(random, BlockLeftCount*length, bound), generatePolynomial(random, BlockRightCount*length, bound)
 			for index := range length {
 				left[index], right[index] = bound-1, bound-1
@@ -151,7 +151,15 @@ func TestSumProductBlockMatchesSumProducts(t *testing.T) {
 			for index := range BlockLeftCount * BlockRightCount {
 				leftIndex, rightIndex := index/BlockRightCount, index%BlockRightCount
 				high, low := sums.GetSum(leftIndex, rightIndex)
-				if expectedHigh, expectedLow := SumProducts(left[leftIndex*length:][:length], right[rightIndex*length:]); high != expectedHigh || low != expectedLow {
+				leftVector, rightVector := left[leftIndex*length:][:length], right[rightIndex*length:][:length]
+				var expectedHigh, expectedLow uint64
+				for _, pair := range [][2][]uint64{{leftVector, rightVector}, {leftVector[:length/2], leftVector[length/2:]}, {rightVector[:length/2], rightVector[length/2:]}} {
+					termHigh, termLow := SumProducts(pair[0], pair[1])
+					var carry uint64
+					expectedLow, carry = bits.Add64(expectedLow, termLow, 0)
+					expectedHigh += termHigh + carry
+				}
+				if high != expectedHigh || low != expectedLow {
 					t.Errorf("length %d, bound %d: sum %d is %#x:%#x, expected %#x:%#x", length, bound, index, high, low, expectedHigh, expectedLow)
 				}
 			}

@@ -36,18 +36,22 @@ func multiplyWith(r Ring, left, right []uint64) []uint64 {
 	return product
 }
 
-// checkSumOfProducts expects a sum of nine equal products to be nine times product.
-func checkSumOfProducts(t *testing.T, r Ring, left, right, product []uint64, modulus uint64) {
+// checkTransposedProducts adds nine equal products. The transpose of a product is the same product between two reversals.
+func checkTransposedProducts(t *testing.T, r Ring, left, right []uint64, length int, modulus uint64) {
 	t.Helper()
-	sum, transformed, factor := make([]uint64, len(left)), slices.Clone(left), r.NewFactor(right)
-	r.Transform(transformed)
+	reversed := slices.Clone(left)
+	clear(reversed[length:])
+	slices.Reverse(reversed)
+	product := multiplyWith(r, reversed, right)
+	slices.Reverse(product)
+	sum, scratch, factor := make([]uint64, len(left)), slices.Clone(right), r.NewFactor(right)
 	for range 9 {
-		r.AddProduct(sum, transformed, factor)
+		r.AddTransposedProduct(sum, slices.Clone(left), scratch, length, factor)
 	}
 	r.FinishSum(sum)
 	for index, value := range sum {
 		if expected := 9 * product[index] % modulus; value != expected {
-			t.Fatalf("modulus %d: coefficient %d of the sum is %d, expected %d", modulus, index, value, expected)
+			t.Fatalf("modulus %d, length %d: coefficient %d of the sum is %d, expected %d", modulus, length, index, value, expected)
 		}
 	}
 }
@@ -70,7 +74,9 @@ func checkRing(t *testing.T, newRing func(degree int, modulus uint64) Ring, modu
 				if !slices.Equal(product, multiplyWith(portable, left, right)) {
 					t.Fatalf("degree %d, modulus %d, pair %d: optimized and portable products differ", degree, modulus, pair)
 				}
-				checkSumOfProducts(t, r, left, right, product, modulus)
+				for _, length := range []int{1, 16, degree / 4, degree/4 + 1, degree} {
+					checkTransposedProducts(t, r, left, right, length, modulus)
+				}
 				for index := pair % 4; index < degree; index += 1 + degree/8 {
 					if expected := computeCoefficient(left, right, index, modulus); product[index] != expected {
 						t.Fatalf("degree %d, modulus %d: coefficient %d is %d, expected %d", degree, modulus, index, product[index], expected)

@@ -57,10 +57,13 @@ func (r portableRing) Multiply(product, transformed []uint64, factor Factor) {
 	r.FinishSum(product)
 }
 
-func (r portableRing) AddProduct(sum, transformed []uint64, factor Factor) {
+// AddTransposedProduct reads factor backward, because the points of the NTT in reverse order are their inverses.
+func (r portableRing) AddTransposedProduct(sum, values, _ []uint64, length int, factor Factor) {
 	modulus, constant := r.subRing.Modulus, r.subRing.MRedConstant
-	for index, multiplier := range factor {
-		sum[index] = Add(sum[index], MultiplyMontgomery(transformed[index], multiplier, modulus, constant), modulus)
+	clear(values[length:len(factor)])
+	r.Transform(values)
+	for index, value := range values[:len(factor)] {
+		sum[index] = Add(sum[index], MultiplyMontgomery(value, factor[len(factor)-1-index], modulus, constant), modulus)
 	}
 }
 

@@ -1,7 +1,6 @@
 package prover
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"blindcohort/internal/crypto/lattice/validity/internal/constraint"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
 	"blindcohort/internal/crypto/lattice/validity/internal/proving"
+	"blindcohort/internal/platform/slicepool"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -81,6 +81,8 @@ func (w *Witness) Erase() {
 // String keeps the witness out of logs.
 func (w *Witness) String() string { return fmt.Sprintf("witness of %d bytes", len(w.encoded)) }
 
+var packedEntryPool slicepool.Pool[byte]
+
 // clonePackedEntries returns a copy of the vectors of w, if it is a witness of ciphertext in format.
 func (w *Witness) clonePackedEntries(format witnessFormat, ciphertext []byte) ([]byte, error) {
 	payload, err := packing.OpenMessage("witness", w.encoded, format.getSize())
@@ -90,7 +92,7 @@ func (w *Witness) clonePackedEntries(format witnessFormat, ciphertext []byte) ([
 	if hash := sha256.Sum256(ciphertext); wire.Digest(payload) != hash {
 		return nil, fmt.Errorf("witness is for the ciphertext hash %v, expected %v", wire.Digest(payload), wire.Digest(hash))
 	}
-	return bytes.Clone(payload[sha256.Size:]), nil
+	return packedEntryPool.Clone(payload[sha256.Size:]), nil
 }
 
 // witnessFormat lists the vectors of an encoded witness.

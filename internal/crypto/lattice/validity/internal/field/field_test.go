@@ -69,9 +69,12 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 			}
 			hornerValue = multiplyAddBig(left[length-1-index], hornerValue, w)
 		}
-		FillPowers(right[:length], w)
-		if actual := ComputeInnerProduct(left, right); actual != hornerValue {
-			t.Fatalf("length %d, w %d: the inner product with the powers is %d, expected %d", length, w, actual, hornerValue)
+		for _, powerCount := range []int{length, 2, 9, 35} {
+			powers := sampleValues(powerCount, Modulus)
+			FillPowers(powers, w)
+			if actual := EvaluatePolynomial(left, powers); actual != hornerValue {
+				t.Fatalf("length %d, w %d: the value from %d powers is %d, expected %d", length, w, powerCount, actual, hornerValue)
+			}
 		}
 	}
 }
@@ -84,6 +87,24 @@ func TestInnerProductDoesNotOverflow(t *testing.T) {
 		}
 		if actual := ComputeInnerProduct(values, values); actual != expected {
 			t.Errorf("the inner product of %d values is %d, expected %d", len(values), actual, expected)
+		}
+	}
+}
+
+func TestInnerProductsMatchSingleOnes(t *testing.T) {
+	for _, c := range []struct{ leftCount, rightCount, length int }{{1, 1, 2}, {2, 4, 16}, {17, 3, 32}, {35, 9, 14}, {32, 8, 512}, {97, 33, 512}} {
+		left, right := sampleValues(c.leftCount*c.length, Modulus), sampleValues(c.rightCount*c.length, Modulus)
+		for index := range c.length {
+			left[index], right[index] = Modulus-1, Modulus-1
+		}
+		products := slices.Collect(slices.Chunk(sampleValues(c.rightCount*c.leftCount, Modulus), c.leftCount))
+		ComputeInnerProducts(products, left, right, c.length)
+		for rightIndex, output := range products {
+			for leftIndex, actual := range output {
+				if expected := ComputeInnerProduct(left[leftIndex*c.length:][:c.length], right[rightIndex*c.length:]); actual != expected {
+					t.Fatalf("%+v: the product of left vector %d and right vector %d is %d, expected %d", c, leftIndex, rightIndex, actual, expected)
+				}
+			}
 		}
 	}
 }
