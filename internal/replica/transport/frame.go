@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// protocolVersion rises with the wire version, so that no replica receives a command that it cannot apply.
-	protocolVersion = 5
+	// protocolVersion rises with each release that adds a command, so that no replica receives one that it cannot apply.
+	protocolVersion = 6
 	maxFrameSize    = 4 << 20
 	// maxCommandBytes limits the commands of one message: a full batch plus the largest command.
 	maxCommandBytes = 2 * core.MaxCommandSize
@@ -35,7 +35,7 @@ type hello struct {
 func (h *hello) Code(c *wire.Codec) {
 	version := uint8(protocolVersion)
 	if wire.Uint8(c, &version); version != protocolVersion {
-		c.Failf("the peer speaks wire version %d, and this server version %d: upgrade blindcohort on the older of the two", version, protocolVersion)
+		c.Failf("the peer speaks replication version %d, and this server version %d: upgrade blindcohort on the older of the two", version, protocolVersion)
 	}
 	c.String(&h.group)
 	wire.Uint64(c, &h.from)

@@ -41,6 +41,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(recordClock),
 			new(startMeasurement), new(setPlots), new(changeWindow),
 			new(registerVerifier),
+			new(adoptVersion6Rules),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

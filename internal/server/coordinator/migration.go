@@ -39,13 +39,21 @@ func (a *adoptVersion5Rules) Apply(s *State, _ []byte) error {
 	return a.adoptVersion4Rules.Apply(s, nil)
 }
 
+// adoptVersion6Rules is [adoptVersion5Rules] for snapshot format version 6, and includes it.
+type adoptVersion6Rules struct{ adoptVersion5Rules }
+
+func (a *adoptVersion6Rules) Apply(s *State, _ []byte) error {
+	s.hasVersion6Rules = true
+	return a.adoptVersion5Rules.Apply(s, nil)
+}
+
 // synchronizeState returns once the state reflects every command committed before the call, and has the
 // current rules. It precedes each leader's term and each operator's request.
 func (s *Service) synchronizeState(ctx context.Context) error {
-	if err := s.getLog().Barrier(ctx); err != nil || s.getState().hasVersion5Rules {
+	if err := s.getLog().Barrier(ctx); err != nil || s.getState().hasVersion6Rules {
 		return err
 	}
-	return s.propose(ctx, new(adoptVersion5Rules), nil)
+	return s.propose(ctx, new(adoptVersion6Rules), nil)
 }
 
 // addReleasedSteps adds the steps to the summaries that an earlier release has stored for the current task. A round used

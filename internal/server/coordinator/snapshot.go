@@ -7,11 +7,19 @@ import (
 
 // listOldSnapshotDecoders returns the decoders of the released snapshot format versions, from 1 on.
 func listOldSnapshotDecoders() []func(*State, *wire.Codec) {
-	return []func(*State, *wire.Codec){(*State).codeVersion1, (*State).codeVersion2, (*State).codeVersion3, (*State).codeVersion4}
+	return []func(*State, *wire.Codec){
+		(*State).codeVersion1, (*State).codeVersion2, (*State).codeVersion3, (*State).codeVersion4, (*State).codeVersion5,
+	}
 }
 
-// Code implements [wire.Message]. It codes snapshot format version 5.
+// Code implements [wire.Message]. It codes snapshot format version 6.
 func (s *State) Code(c *wire.Codec) {
+	s.codeVersion5(c)
+	c.Bool(&s.hasVersion6Rules)
+}
+
+// codeVersion5 codes the fields of snapshot format version 5, with which version 6 starts.
+func (s *State) codeVersion5(c *wire.Codec) {
 	s.codeVersion4(c)
 	c.Bool(&s.hasVersion5Rules)
 	c.Float64(&s.earlierBudgetRho)

@@ -62,6 +62,7 @@ type State struct {
 	earlierBudgetRho float64          // see [control.Status]
 	hasVersion4Rules bool             // see [adoptVersion4Rules]
 	hasVersion5Rules bool             // see [adoptVersion5Rules]
+	hasVersion6Rules bool             // see [adoptVersion6Rules]
 	ancestors        []wire.Digest    // of the models; see [control.Backup]
 	lastOpenedRound  protocol.RoundID // 0 until a task with clock numbers has had one
 	minTaskSequence  uint32           // see [recordForgottenRounds]
