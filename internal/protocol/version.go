@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// WireVersion versions every route and message of meters, operators and servers, and the commands in the
-// servers' logs. Programs of different versions refuse each other.
+// WireVersion versions every route and message of meters, operators and servers. Programs of different versions
+// refuse each other. The replicas of a group compare a version of their own, which also covers the commands in their logs.
 const WireVersion = 5
 
 // pathPrefix starts the path of every request.

@@ -124,8 +124,9 @@ func FuzzReadFrame(f *testing.F) {
 
 func TestHelloOfAnotherWireVersionIsRefused(t *testing.T) {
 	encoded := wire.Marshal(&hello{group: "shard-0", from: 1, to: 2})
-	if encoded[0] != protocol.WireVersion {
-		t.Fatalf("hello has version %d, expected protocol.WireVersion %d", encoded[0], protocol.WireVersion)
+	const lastReleasedVersion = 5
+	if encoded[0] <= lastReleasedVersion || encoded[0] < protocol.WireVersion {
+		t.Fatalf("hello has version %d, expected more than %d and at least protocol.WireVersion %d", encoded[0], lastReleasedVersion, protocol.WireVersion)
 	}
 	encoded[0]--
 	if err := wire.Unmarshal(encoded, new(hello)); err == nil || !strings.Contains(err.Error(), "upgrade blindcohort") {
