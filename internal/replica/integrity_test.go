@@ -71,7 +71,7 @@ func TestLeaderStopsInsteadOfSendingACorruptedCommand(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findRoles()
 	leader.state.checkCountdown.Store(2) // the first check is that of the reception
-	c.proposeMany(followers[0], 1, 100)
+	c.proposeManyWithRetries(followers[0], 1, 100)
 	c.waitUntil("the leader stops", func() bool { return errors.Is(leader.node.Load().Err(), errCorrupted) })
 	c.requireAcknowledgedKeys(followers...)
 }

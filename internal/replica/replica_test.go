@@ -123,8 +123,8 @@ func TestStalledStateMachineCausesOverloadButNoElection(t *testing.T) {
 	}
 }
 
+// The test limits a proposal's time, so it is not parallel; see [TestPendingProposalsSurviveTheLeader].
 func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
-	t.Parallel()
 	const latency = 2 * time.Second // longer than the election timeout
 	c := startCluster(t, 3, nil)
 	leader, followers := c.findRoles()
@@ -150,25 +150,29 @@ func TestProposalWaitsForTheFsyncOfAMajority(t *testing.T) {
 func TestReplaceMemberThatIsDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, useSmallLog)
-	c.proposeMany(c.servers[0], 40, 100_000)
+	c.proposeManyWithRetries(c.servers[0], 40, 100_000)
 	old, survivors := c.findRoles()
 	c.kill(old)
 	replacement := c.addServer()
 	c.start(replacement)
 	c.waitUntilReason(replacement, "to be added")
-	node := survivors[1].node.Load()
-	for range 2 { // the second call finds the replacement complete
-		c.requireNoError(node.ReplaceMember(c.newContext(), old.ID, replacement.Member))
+	replaceMember := func(oldID uint64, member replica.Member) error {
+		return retryWhileUnavailable(c.newContext(), func(ctx context.Context) error {
+			return survivors[1].node.Load().ReplaceMember(ctx, oldID, member)
+		})
 	}
-	if err := node.ReplaceMember(c.newContext(), replacement.ID, old.Member); err == nil {
-		t.Fatal("a retired ID was accepted")
+	for range 2 { // the second call finds the replacement complete
+		c.requireNoError(replaceMember(old.ID, replacement.Member))
+	}
+	if err := replaceMember(replacement.ID, old.Member); err == nil || errors.Is(err, replica.ErrUnavailable) {
+		t.Fatalf("the replacement by a retired ID returned %v, expected a refusal", err)
 	}
 	c.requireAcknowledgedKeys(survivors[0], survivors[1], replacement)
 
 	c.start(old)
 	c.waitUntilReason(old, "has been replaced")
 	c.kill(survivors[0])
-	c.proposeMany(replacement, 8, 100) // needs the replacement's vote and acknowledgement
+	c.proposeManyWithRetries(replacement, 8, 100) // needs the replacement's vote and acknowledgement
 	c.requireAcknowledgedKeys(survivors[1], replacement)
 }
 
