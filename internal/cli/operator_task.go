@@ -23,6 +23,9 @@ func newTaskChangeCommand(connection *operatorConnection) *cobra.Command {
 effect as soon as no round is open. A new task continues from the published models. Replacing them
 needs a new task, so that the versions that meters see keep rising.
 
+Complete training stays complete unless a new task comes with --train-further. Without that flag, a
+task with another recipe pauses training until "operator resume".
+
 Revoked certificates stop working at once, on every replica that the command reaches and in the
 operator's trust file, which it updates. That happens only after the coordinator has accepted the task.
 Without a leader, a revocation therefore needs --force-keyring.`,
@@ -35,6 +38,8 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 	discardModels := command.Flags().Bool("discard-models", false, "start from untrained models")
 	weightsPath := command.Flags().String("initial-weights", "", "the untrained model: a JSON `file` with one array of weights (default: random ones for the built-in forecaster)")
 	modelsPath := command.Flags().String("initial-models", "", "replace the models by those in this `file`: an output of \"train\", or a backup with another slot count")
+	trainsFurther := command.Flags().Bool("train-further", false, "if the training steps are complete, start again at step 1 from the same weights, which spends privacy budget")
+	discardsCentroids := command.Flags().Bool("discard-centroids", false, "permit another signature_count, which keeps the weights and forms the groups again")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
 	command.MarkFlagsMutuallyExclusive("restore", "initial-weights", "initial-models")
@@ -52,7 +57,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		if err != nil {
 			return err
 		}
-		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels}
+		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels, TrainsFurther: *trainsFurther, DiscardsCentroids: *discardsCentroids}
 		switch {
 		case *backupPath != "":
 			change.Backup, err = operator.LoadBackup(*backupPath)

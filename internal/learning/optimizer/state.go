@@ -115,7 +115,8 @@ func (s *slot) resetMoments() {
 }
 
 // StartTask keeps the weights and restarts the schedule for a task whose rounds count from 1 again.
-// Models that have been split into groups stay split: the whole task is then a group phase.
+// Models that have been split into groups stay split: the whole task is then a group phase. The result is valid for r, at
+// the cost that [State.CheckWeightsKept] and [State.CheckCentroidsKept] report.
 func (s *State) StartTask(r recipe.Recipe) error {
 	if err := r.Validate(); err != nil {
 		return err
@@ -128,6 +129,11 @@ func (s *State) StartTask(r recipe.Recipe) error {
 		s.groups = nil
 	}
 	s.recipe, s.phaseStart, s.isVersion1 = r, 0, false
+	for _, model := range s.listModels() {
+		for index, weight := range model {
+			model[index] = clampWeight(weight, r.WeightLimit)
+		}
+	}
 	for index := range s.slots {
 		s.slots[index].resetMoments()
 	}

@@ -34,14 +34,14 @@ func (s *Spending) BoundRho(current *policy.Policy) float64 {
 	return max(s.EarlierRho, taskRho, min(s.EarlierRho+taskRho, current.ComputeBudget()))
 }
 
-// CountRemainingUploads returns the number of uploads that every home can still make in the current task.
-func (s *Spending) CountRemainingUploads(current *policy.Policy) int {
+// CountRemainingUploads returns the number of uploads that every home can still make in the current task, besides reservedCount.
+func (s *Spending) CountRemainingUploads(current *policy.Policy, reservedCount int) int {
 	if s.HasUnknownTasks {
 		return 0
 	}
 	const roundingTolerance = 1e-6 // of an upload
 	affordableCount := int((current.ComputeBudget()-s.BoundRho(current))/current.ComputeParticipationCost() + roundingTolerance)
-	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount), 0)
+	return max(min(affordableCount, current.MaxParticipations-s.UploadRoundCount)-reservedCount, 0)
 }
 
 // ProveRhoBound is [Spending.BoundRho] without any record of rounds: a meter uploads at most once per draw, and only for a

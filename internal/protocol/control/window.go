@@ -65,7 +65,7 @@ func (w *Window) ComputeDelay(now time.Time, countRounds func(since time.Time) i
 		zone = time.UTC // WindowChange.Validate has loaded it from the same embedded database
 	}
 	year, month, day := now.In(zone).Date()
-	getTime := func(day, minute int) time.Time { return time.Date(year, month, day, 0, minute, 0, 0, zone) }
+	getTime := func(day, minute int) time.Time { return resolveLocalTime(year, month, day, minute, zone) }
 	if getTime(day, w.StartMinute).After(now) {
 		day--
 	}
@@ -77,6 +77,20 @@ func (w *Window) ComputeDelay(now time.Time, countRounds func(since time.Time) i
 		return 0
 	}
 	return max(getTime(day+1, w.StartMinute).Sub(now), 0)
+}
+
+// resolveLocalTime is [time.Date], except that a local time which the clocks skip becomes the instant at which they do so.
+func resolveLocalTime(year int, month time.Month, day, minute int, zone *time.Location) time.Time {
+	resolved := time.Date(year, month, day, 0, minute, 0, 0, zone)
+	_, offset := resolved.Zone()
+	start, end := resolved.ZoneBounds()
+	switch resolved.Add(time.Duration(offset) * time.Second).Compare(time.Date(year, month, day, 0, minute, 0, 0, time.UTC)) {
+	case -1:
+		return end
+	case 1:
+		return start
+	}
+	return resolved
 }
 
 // WindowChange replaces some fields of a window. An empty TimeZone stays unchanged.

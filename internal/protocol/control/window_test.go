@@ -47,3 +47,26 @@ func TestInvalidWindowIsRefused(t *testing.T) {
 		t.Error("hours without a time zone are accepted")
 	}
 }
+
+func TestBoundInASkippedHourIsTheInstantOfTheChange(t *testing.T) {
+	for _, test := range []struct {
+		zone, hours, now string
+		expectedDelay    time.Duration
+	}{
+		{"America/New_York", "02:00-05:00", "2027-03-14T01:10:00-05:00", 50 * time.Minute},
+		{"America/New_York", "02:30-05:00", "2027-03-14T03:00:00-04:00", 0},
+		{"America/New_York", "01:00-02:30", "2027-03-14T01:45:00-05:00", 0},
+		{"Europe/Berlin", "01:00-02:30", "2027-03-28T03:15:00+02:00", 21*time.Hour + 45*time.Minute},
+		{"Europe/Berlin", "02:30-05:00", "2027-03-28T03:00:00+02:00", 0},
+		{"America/Santiago", "00:00-05:00", "2024-09-07T23:30:00-04:00", 30 * time.Minute},
+	} {
+		change := WindowChange{Values: Window{TimeZone: test.zone}}
+		now, timeErr := time.Parse(time.RFC3339, test.now)
+		if err := errors.Join(timeErr, change.ParseHours(test.hours), change.Validate()); err != nil {
+			t.Fatal(err)
+		}
+		if delay := change.Values.ComputeDelay(now, nil); delay != test.expectedDelay {
+			t.Errorf("the window %s in %s has a delay of %v at %s, expected %v", test.hours, test.zone, delay, test.now, test.expectedDelay)
+		}
+	}
+}

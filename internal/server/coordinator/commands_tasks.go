@@ -7,10 +7,14 @@ import (
 	"slices"
 
 	"blindcohort/internal/learning/optimizer"
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/wire"
 )
+
+// previousPolicyRemedy undoes a task that does not fit the models.
+const previousPolicyRemedy = "sign the previous policy file again with `blindcohort authority task`, which includes all revocations"
 
 // queueTask holds a verified task until no round is open.
 type queueTask struct{ control.TaskChange }
@@ -33,6 +37,7 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 	// A revocation or a lease for the queued task must not change the models with which that task starts.
 	if queued := s.pending.task; queued != nil && !change.ReplacesModels() && (!s.hasVersion4Rules || queued.Task.Policy.Sequence == change.Task.Policy.Sequence) {
 		change.Backup, change.DiscardModels = queued.Backup, queued.DiscardModels
+		change.TrainsFurther, change.DiscardsCentroids = change.TrainsFurther || queued.TrainsFurther, change.DiscardsCentroids || queued.DiscardsCentroids
 		if queued.InitialWeights != nil {
 			change.InitialWeights = queued.InitialWeights
 		}
@@ -46,8 +51,39 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 	if _, err := s.prepareOptimizer(&change); err != nil {
 		return protocol.Errorf(protocol.Conflict, "%v", err)
 	}
+	// A revocation or a lease for an accepted task is never refused because of what rounds have done since.
+	if s.hasVersion6Rules && (q.ReplacesModels() || q.Task.Policy.Sequence != getTaskSequence(s.getNewestTask())) {
+		if err := s.checkTaskStart(&change); err != nil {
+			return protocol.Errorf(protocol.Conflict, "task %d is refused: %v", change.Task.Policy.Sequence, err)
+		}
+		s.pauseAfterCompleteTraining(&change)
+	}
 	s.pending.task = &change
 	s.pending.revision++
+	return nil
+}
+
+// checkTaskStart refuses a new task under which no round could open, or that would lose training without a flag for that.
+func (s *State) checkTaskStart(change *control.TaskChange) error {
+	next := &change.Task.Policy
+	if limit := next.GetRangeLimit(); len(s.shards) > limit {
+		return fmt.Errorf("it draws verifiers for at most %d shards, and the cluster has %d; plan it for a larger fleet, or %s", limit, len(s.shards), previousPolicyRemedy)
+	}
+	if source := s.findModelsFor(change); source != nil {
+		return checkTrainingKept(&source.Optimizer, next.Recipe, change.DiscardsCentroids)
+	}
+	return nil
+}
+
+// checkTrainingKept returns an error if models would lose a part of their training under next. The round that is open when a task
+// is queued can change the answer. The task is then published anyway, because it may revoke meters; see [State.setOptimizer].
+func checkTrainingKept(models *optimizer.State, next recipe.Recipe, discardsCentroids bool) error {
+	if err := models.CheckWeightsKept(next); err != nil {
+		return fmt.Errorf("%w; raise weight_limit, or %s", err, previousPolicyRemedy)
+	}
+	if err := models.CheckCentroidsKept(next); err != nil && !discardsCentroids {
+		return fmt.Errorf("%w; to keep the groups, %s; to form them again, pass --discard-centroids", err, previousPolicyRemedy)
+	}
 	return nil
 }
 
@@ -61,6 +97,8 @@ func (s *State) checkTaskChange(change *control.TaskChange) error {
 		return protocol.Errorf(protocol.Conflict, "task %d is refused: %s", sequence, s.formatLostVersionsRemedy(change))
 	case change.ReplacesModels() && s.task != nil && sequence == s.task.Policy.Sequence:
 		return protocol.Errorf(protocol.Conflict, "the cluster already runs this task; to replace its models, sign a new one with `blindcohort authority task`")
+	case change.TrainsFurther && s.task != nil && sequence == s.task.Policy.Sequence:
+		return protocol.Errorf(protocol.Conflict, "the cluster already runs this task; to train further, sign a new one with `blindcohort authority task`")
 	case change.ReplacesModels() || queued == nil || !queued.ReplacesModels():
 		return nil
 	case queued.Backup != nil && sequence > queued.Task.Policy.Sequence:
@@ -83,6 +121,9 @@ func (s *State) describeQueuedChanges() (changes []string) {
 			effect = "discards the models"
 		} else if queued.Backup != nil {
 			effect = "restores " + queued.Backup.DescribeModels()
+		}
+		if queued.TrainsFurther {
+			effect += ", and trains further"
 		}
 		changes = append(changes, fmt.Sprintf("task %d with revocation list %d, which %s", queued.Task.Policy.Sequence, queued.Task.Revocations.Sequence, effect))
 	}
@@ -120,9 +161,8 @@ func (s *State) prepareOptimizer(change *control.TaskChange) (*optimizer.State, 
 	}
 	source = source.Clone()
 	if err := source.StartTask(next.Recipe); err != nil {
-		return nil, fmt.Errorf("the task cannot continue from the models (%w); to keep them, sign the previous policy file again with "+
-			"`blindcohort authority task`, which includes all revocations; to change the slot count, pass their backup to --initial-models; "+
-			"to start over, pass --discard-models", err)
+		return nil, fmt.Errorf("the task cannot continue from the models (%w); to keep them, %s; "+
+			"to change the slot count, pass their backup to --initial-models; to start over, pass --discard-models", err, previousPolicyRemedy)
 	}
 	return source, nil
 }

@@ -286,3 +286,18 @@ func TestLossesAndCheckpointsSurviveASnapshot(t *testing.T) {
 		t.Errorf("the restored state has the checkpoints %+v and the losses %+v", restored.round.checkpoints, restored.losses)
 	}
 }
+
+func TestLossOfAShardThatWasAddedDuringTheRoundLeavesItOpen(t *testing.T) {
+	for _, earlierLosses := range [][]control.LossRecord{nil, {{Group: control.CoordinatorGroup}}} {
+		s, comparison := newOpenState(), &control.Comparison{Losses: []replica.StateLoss{testLoss}}
+		s.shards, s.losses.records = make([][]replica.Member, 2), earlierLosses
+		cursor := s.getCursor()
+		if next, err := s.prepareShardLoss(s.findShardLoss(1, comparison), &observations{now: s.task.Policy.GetStartTime().Add(time.Hour)}); err == nil {
+			expectVerdict(t, s, next, 0)
+		}
+		// After a loss of the coordinator, the shard may have had meters, so its loss is recorded after the round.
+		if isPending := s.findShardLoss(1, comparison) != nil; s.getCursor() != cursor || isPending != (earlierLosses != nil) {
+			t.Errorf("after %d losses, the cursor is %v and isPending is %v, expected %v", len(earlierLosses), s.getCursor(), isPending, cursor)
+		}
+	}
+}

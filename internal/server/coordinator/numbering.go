@@ -40,7 +40,7 @@ func (n *numberedCommand) Apply(s *State, entry []byte) error {
 	if n.Version.GetSequence() != getTaskSequence(s.getTaskAfter(publication)) {
 		return protocol.Errorf(protocol.Conflict, "version %v is of another task", n.Version)
 	}
-	mayHaveSleepingSamples := s.task != nil && s.task.Policy.IsSampled() || s.refreshStartVersion > s.lastOpenedRound
+	mayHaveSleepingSamples := s.hasSleepingSamples() || s.hasVersion6Rules && s.mayHaveForgottenSampledTask()
 	isNewTask := n.Version.GetSequence() != getTaskSequence(s.task)
 	if err := publication.Apply(s, payload); err != nil {
 		return err
@@ -50,6 +50,20 @@ func (n *numberedCommand) Apply(s *State, entry []byte) error {
 	}
 	s.bundle.Version = n.Version
 	return nil
+}
+
+// hasSleepingSamples reports whether meters follow a sampled task, or may not have learned of its successor yet.
+func (s *State) hasSleepingSamples() bool {
+	return s.task != nil && s.task.Policy.IsSampled() || s.refreshStartVersion > s.lastOpenedRound
+}
+
+// mayHaveForgottenSampledTask reports whether the queued task may follow a sampled one of which the coordinator has no record.
+func (s *State) mayHaveForgottenSampledTask() bool {
+	change := s.pending.task
+	if change == nil || s.task != nil && s.mayPublishTask(s.task) {
+		return false
+	}
+	return change.Backup != nil && change.Backup.HasSleepingSamples || change.Task.Policy.IsSampled() && change.Task.Policy.Sequence > 1
 }
 
 // isPublication reports whether next needs a [numberedCommand].

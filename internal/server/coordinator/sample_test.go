@@ -44,3 +44,20 @@ func TestTaskAfterASampledOneWaitsForTheRefresh(t *testing.T) {
 	f.abandonRound()
 	publishTask(4, checkInWait)
 }
+
+func TestRebuiltClusterWaitsForTheRefreshOfASampledFleet(t *testing.T) {
+	backup := new(control.Backup)
+	requireNoError(wire.Unmarshal(wire.Marshal(newSampledFixture(t).newBackup()), backup))
+	for _, test := range []struct {
+		sampleFraction float64
+		backup         *control.Backup
+		expected       string
+	}{{0.1, nil, "take an hour"}, {0, backup, "take an hour"}, {0, nil, checkInWait}} {
+		f := newClockFixture(t)
+		f.hasVersion6Rules, f.remainingRoundCount, f.pending.task.Backup, f.taskPolicy.Sequence = true, control.Unlimited, test.backup, 2
+		if test.sampleFraction > 0 {
+			f.taskPolicy.SampleFraction, f.taskPolicy.DrawInterval = test.sampleFraction, 5*time.Minute
+		}
+		f.runAfter(time.Second, test.expected)
+	}
+}

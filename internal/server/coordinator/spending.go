@@ -61,3 +61,26 @@ func (s *State) boundBudgetsBefore(next *policy.Policy) float64 {
 func (s *State) mayHaveForgottenTaskIn(budgetEpoch uint32) bool {
 	return !s.mayPublishTask(s.task) && budgetEpoch < s.minTaskSequence
 }
+
+// countReservedUploads returns the uploads that a home which has taken part in every measurement keeps for later ones.
+func (s *State) countReservedUploads() int {
+	if s.task == nil {
+		return 0
+	}
+	count := s.task.Policy.ProfileYears
+	for index := range s.measurement.records {
+		if record := &s.measurement.records[index]; record.BudgetEpoch == s.task.Policy.BudgetEpoch && len(record.Rounds) > 0 {
+			count--
+		}
+	}
+	return max(count, 0)
+}
+
+// mayHaveSpentBudgets reports whether a home may lack the budget for the open round.
+func (s *State) mayHaveSpentBudgets() bool {
+	reservedCount := s.countReservedUploads()
+	if s.bundle.IsMeasurement() {
+		reservedCount = 0
+	}
+	return s.spending.CountRemainingUploads(&s.task.Policy, reservedCount) == 0
+}

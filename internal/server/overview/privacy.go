@@ -21,7 +21,7 @@ type Privacy struct {
 	MaxEpsilonSpent float64 `json:"max_epsilon_spent"`
 	// MaxEpochEpsilonSpent includes the earlier tasks of the budget epoch. It is nil if the cluster may not know them all.
 	MaxEpochEpsilonSpent *float64 `json:"max_epoch_epsilon_spent"`
-	// MinRemainingUploadCount is the number of uploads that the rest of the budget pays for. It is 0 if that is unknown.
+	// MinRemainingUploadCount is the number of training uploads that the rest of the budget pays for. It is 0 if that is unknown.
 	MinRemainingUploadCount int `json:"min_remaining_upload_count"`
 	// EpsilonBound covers the budget epoch, and holds whatever the servers have stored; see [control.ProveRhoBound].
 	// It is nil if the budget of an earlier task is unknown.
@@ -43,7 +43,7 @@ func (r *Report) summarizePrivacy(now time.Time) *Privacy {
 	summary := &Privacy{
 		MaxUploadCount:          min(epoch.UploadRoundCount, r.Policy.MaxParticipations),
 		MaxEpsilonSpent:         computeEpsilon(task.BoundRho(r.Policy)),
-		MinRemainingUploadCount: epoch.CountRemainingUploads(r.Policy),
+		MinRemainingUploadCount: epoch.CountRemainingUploads(r.Policy, r.ReservedUploadCount),
 	}
 	if rhoBound := control.ProveRhoBound(r.Policy, r.EarlierBudgetRho, now); !math.IsInf(rhoBound, 1) {
 		summary.EpsilonBound = new(computeEpsilon(max(epochRho, rhoBound)))
@@ -66,7 +66,12 @@ func (r *Report) DescribeSpending() string {
 	if r.Spending.EarlierRho > 0 {
 		scope = ", earlier tasks of this budget included,"
 	}
-	return fmt.Sprintf("%s %.2f of %v%s and has %d of %d uploads left.", subject, *spent, r.Policy.Epsilon, scope, r.Privacy.MinRemainingUploadCount, r.Policy.MaxParticipations)
+	var reserve string
+	if r.ReservedUploadCount > 0 {
+		reserve = fmt.Sprintf(" for training, besides %d for load profiles", r.ReservedUploadCount)
+	}
+	return fmt.Sprintf("%s %.2f of %v%s and has %d of %d uploads left%s.",
+		subject, *spent, r.Policy.Epsilon, scope, r.Privacy.MinRemainingUploadCount, r.Policy.MaxParticipations, reserve)
 }
 
 // DescribePrivacyBound states [Privacy.EpsilonBound].
@@ -79,8 +84,9 @@ func (r *Report) DescribePrivacyBound() string {
 }
 
 // listBudgetWarnings says when a task may wait for meters that cannot come, until a round has shown that enough can.
+// A task without training steps needs no budget but the reserve.
 func (r *Report) listBudgetWarnings() []string {
-	if r.Privacy.MaxUploadCount > 0 || r.Privacy.MinRemainingUploadCount > 0 {
+	if r.Privacy.MaxUploadCount > 0 || r.Privacy.MinRemainingUploadCount > 0 || r.CountCompletedSteps() >= r.Policy.Recipe.RoundCount {
 		return nil
 	}
 	cause := "earlier tasks may have spent the privacy budgets of the most active homes"
@@ -111,7 +117,8 @@ func (r *Report) DescribeTurnout() string {
 
 // hasSpentBudgets reports whether the recorded rounds suffice to spend a budget.
 func (r *Report) hasSpentBudgets() bool {
-	return r.Privacy.MinRemainingUploadCount == 0 && !r.Spending.HasUnknownTasks
+	hasReserve := r.IsMeasurementRound && r.ReservedUploadCount > 0
+	return r.Privacy.MinRemainingUploadCount == 0 && !r.Spending.HasUnknownTasks && !hasReserve
 }
 
 func (r *Report) explainAbsentMeters() string {

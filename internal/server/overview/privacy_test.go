@@ -115,3 +115,20 @@ func TestRaisedBudgetPromisesNoUploadAfterUnknownTasks(t *testing.T) {
 		t.Errorf("MinRemainingUploadCount is %d, expected 0", count)
 	}
 }
+
+func TestReservedUploadsAreNotLeftForTraining(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Spending.UploadRoundCount, status.ReservedUploadCount = status.Policy.MaxParticipations-2, 2
+	report := mustNewReport(t, status)
+	if text := report.DescribeSpending(); !strings.Contains(text, "has 0 of 300 uploads left for training, besides 2") || !strings.Contains(report.explainAbsentMeters(), "run out") {
+		t.Errorf("the texts are %q and %q, expected spent budgets", text, report.explainAbsentMeters())
+	}
+}
+
+func TestCompleteTrainingAdvisesNoBudgetReset(t *testing.T) {
+	status := newIdleStatus(t)
+	status.Spending.EarlierRho, status.Step = status.Policy.ComputeBudget(), uint32(status.Policy.Recipe.RoundCount)+1
+	if warnings := mustNewReport(t, status).Warnings; strings.Contains(strings.Join(warnings, ""), "--reset-privacy-budget") {
+		t.Errorf("the warnings are %q, expected no reset of the budgets", warnings)
+	}
+}
