@@ -52,7 +52,7 @@ func TestReleasedPolicyFile(t *testing.T) {
 }
 
 func TestReleasedPilot(t *testing.T) {
-	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
+	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth, releasedtest.Fifth}, func(t *testing.T, release releasedtest.Release) {
 		directory := release.CopyDirectory(t, "authority")
 		releasedtest.Check(t, os.WriteFile(filepath.Join(directory, tasksFileName), release.ReadFile(t, "pilot/"+tasksFileName), 0o600))
 		registry, err := OpenRegistry(directory)
@@ -67,7 +67,7 @@ func TestReleasedPilot(t *testing.T) {
 }
 
 func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
-	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
+	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth, releasedtest.Fifth}, func(t *testing.T, release releasedtest.Release) {
 		registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
 		releasedtest.Check(t, err)
 		defer registry.Close()

@@ -38,7 +38,7 @@ func TestReleasedDirectory(t *testing.T) {
 
 // The replica started on an empty disk, and has received a snapshot but not recovered yet.
 func TestReleasedLossMarker(t *testing.T) {
-	for _, release := range []releasedtest.Release{releasedtest.Second, releasedtest.Third, releasedtest.Fourth} {
+	for _, release := range []releasedtest.Release{releasedtest.Second, releasedtest.Third, releasedtest.Fourth, releasedtest.Fifth} {
 		log, state, err := Open(newReleasedOptions(filepath.Join(release.ExtractArchive(t, "replica.zip"), "lost")))
 		releasedtest.Check(t, err)
 		releasedtest.Check(t, log.Close())

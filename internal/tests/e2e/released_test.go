@@ -106,8 +106,15 @@ func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
 
 		receipt, err := protocol.ParseReceiptFile(release.ReadFile(t, "meter.receipt"))
 		releasedtest.Check(t, err)
-		// The snapshots are of the round after the receipt's. Only the log entries after them lead to this round.
+		// The snapshots are of the round after the receipt's. Only the log entries after them lead to this round, and to
+		// the sixth day of weather. Versions that follow the clock are not consecutive.
 		expectedRound := receipt.Round + 2
+		isExpected := func(status *control.Status) bool {
+			if release == releasedtest.Fifth {
+				return status.Round >= expectedRound && status.Weather != nil && status.Weather.DayCount == 6
+			}
+			return status.Round == expectedRound
+		}
 		var (
 			status *control.Status
 			backup *control.Backup
@@ -115,7 +122,7 @@ func TestReleasedClusterKeepsModelsAndProvesReceipts(t *testing.T) {
 		releasedtest.Check(t, control.Retry(ctx, func() (err error) {
 			if status, err = coordinator.GetStatus(ctx, 10); err != nil {
 				return err
-			} else if status.Round != expectedRound || !localcluster.HasCaughtUp(status) {
+			} else if !isExpected(status) || !localcluster.HasCaughtUp(status) {
 				return fmt.Errorf("the coordinator is at round %v, expected every replica at %v", status.Round, expectedRound)
 			}
 			backup, err = coordinator.GetBackup(ctx)

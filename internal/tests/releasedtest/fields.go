@@ -26,7 +26,7 @@ func (r Release) CheckFields(t testing.TB, name string, value any, renames ...st
 	for line := range strings.Lines(string(r.ReadFile(t, "expected/"+name+".txt"))) {
 		path, expected, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " = ")
 		path = replacer.Replace(path)
-		if actual := formatValue(findValue(reflect.ValueOf(value), path)); actual != expected {
+		if actual := formatValue(r.findValue(reflect.ValueOf(value), path)); actual != expected {
 			t.Errorf("%s: %s is %s, expected %s", name, path, actual, expected)
 		}
 	}
@@ -40,24 +40,24 @@ func dereference(value reflect.Value) reflect.Value {
 	return value
 }
 
-// restoreReleasedRecipe converts a recipe to the fields that releases had, and returns any other value unchanged.
-func restoreReleasedRecipe(value reflect.Value) reflect.Value {
-	if value.Type() != reflect.TypeFor[recipe.Recipe]() {
+// restoreRecipe converts a recipe to the fields that the release had, and returns any other value unchanged.
+func (r Release) restoreRecipe(value reflect.Value) reflect.Value {
+	if r == Fifth || value.Type() != reflect.TypeFor[recipe.Recipe]() {
 		return value
 	}
 	if value.CanAddr() { // it may be in an unexported field
 		value = reflect.NewAt(value.Type(), value.Addr().UnsafePointer()).Elem()
 	}
-	r, _ := reflect.TypeAssert[recipe.Recipe](value)
-	return reflect.ValueOf(r.ConvertToVersion1())
+	current, _ := reflect.TypeAssert[recipe.Recipe](value)
+	return reflect.ValueOf(current.ConvertToVersion1())
 }
 
 // findValue returns the zero Value if path does not exist.
-func findValue(value reflect.Value, path string) reflect.Value {
+func (r Release) findValue(value reflect.Value, path string) reflect.Value {
 	for step := range strings.SplitSeq(path, ".") {
 		switch value = dereference(value); value.Kind() {
 		case reflect.Struct:
-			value = restoreReleasedRecipe(value).FieldByName(step)
+			value = r.restoreRecipe(value).FieldByName(step)
 		case reflect.Map:
 			value = value.MapIndex(reflect.ValueOf(step))
 		case reflect.Slice, reflect.Array:

@@ -24,12 +24,13 @@ const (
 	Second Release = "80f7871"
 	Third  Release = "6d543f8"
 	Fourth Release = "7ec67bb"
+	Fifth  Release = "39375743"
 )
 
 // RunForEach runs test as one subtest per release.
 func RunForEach(t *testing.T, test func(t *testing.T, release Release)) {
 	t.Helper()
-	RunFor(t, []Release{First, Second, Third, Fourth}, test)
+	RunFor(t, []Release{First, Second, Third, Fourth, Fifth}, test)
 }
 
 // RunFor runs test as one subtest for each of releases.
