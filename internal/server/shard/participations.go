@@ -71,11 +71,11 @@ func (s *Service) queueParticipations(state *State, started meterList) {
 // only on requests.
 func (s *Service) Run(ctx context.Context) {
 	var timers sync.WaitGroup
-	defer timers.Wait()
 	timers.Go(func() { s.publisher.WatchCoordinator(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
+			timers.Wait() // not deferred, because a panic would wait too
 			return
 		case report := <-s.participationReports:
 			_ = control.Retry(ctx, func() error { return s.propose(ctx, report, nil) }) // fails only when ctx is done
