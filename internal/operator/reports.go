@@ -82,14 +82,25 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 			}
 		}
 		for _, member := range c.probeAddresses(ctx, addresses) {
-			if role, cause := overview.DescribeRole(&member); !member.IsServing {
-				return fmt.Errorf("the replica at %s is %s: %s", member.PeerAddress, role, cause)
-			}
-			if report.HasUnrecordedLoss(member) {
-				return fmt.Errorf("%s has lost state, which the coordinator has not recorded yet", member.Group)
+			if err := checkReplicaHealth(report, member); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
 	return err
+}
+
+// checkReplicaHealth returns nil if the next replica may be restarted after member.
+func checkReplicaHealth(report *overview.Report, member control.MemberStatus) error {
+	if role, cause := overview.DescribeRole(&member); !member.IsServing {
+		return fmt.Errorf("the replica at %s is %s: %s", member.PeerAddress, role, cause)
+	}
+	if member.IsAskingLeader {
+		return fmt.Errorf("the replica at %s has not learned from the leader what happened during its restart", member.PeerAddress)
+	}
+	if report.HasUnrecordedLoss(member) {
+		return fmt.Errorf("%s has lost state, which the coordinator has not recorded yet", member.Group)
+	}
+	return nil
 }

@@ -34,6 +34,7 @@ func (s *Service) findFirstObservedRound(ctx context.Context) {
 			if !status.MayHaveForgottenSteps {
 				s.firstObservedRound.Store(uint64(max(status.Round, 1)))
 			}
+			s.hasAskedLeader.Store(true)
 			return
 		}
 	}
