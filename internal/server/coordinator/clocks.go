@@ -7,6 +7,9 @@ import (
 	"blindcohort/internal/protocol/control"
 )
 
+// unknownClockReason is what a leader waits for before any decision, because its own clock may be wrong.
+const unknownClockReason = "a majority of the coordinator's replicas to report their clocks"
+
 // clockSample is a reading of a replica's wall clock, taken between two times of the leader's monotonic clock.
 type clockSample struct{ reading, requestTime, responseTime time.Time }
 
@@ -22,6 +25,9 @@ type majorityClock struct {
 	// whatever the clocks without a sample read.
 	minOffset, maxOffset time.Duration
 }
+
+// getUncertainty returns the length of the range that contains the majority's time.
+func (c majorityClock) getUncertainty() time.Duration { return c.maxOffset - c.minOffset }
 
 // newMajorityClock takes the samples of the leader's peers in a group of memberCount replicas.
 func newMajorityClock(memberCount int, samples []clockSample, now time.Time) majorityClock {
@@ -68,10 +74,10 @@ func (m *monitor) fillClockOffsets(status *control.GroupStatus, observed *observ
 	for index := range status.Replicas {
 		if sample := &group.replicas[index].clock; status.Replicas[index].Error == "" && !sample.reading.IsZero() {
 			minOffset, maxOffset := sample.boundOffset(observed.now)
-			status.Replicas[index].ClockOffsetSeconds = min(max(0, minOffset-observed.clock.minOffset), maxOffset-observed.clock.minOffset).Seconds()
+			status.Replicas[index].ClockOffsetSeconds = min(max(0, minOffset-observed.clock.maxOffset), maxOffset-observed.clock.minOffset).Seconds()
 		}
 	}
 }
 
-// getMajorityTime returns the time that a majority of the coordinator's clocks has reached, or else the leader's.
+// getMajorityTime returns the time that a majority of the coordinator's clocks has reached. The planner never runs without one.
 func (o *observations) getMajorityTime() time.Time { return o.now.Round(0).Add(o.clock.minOffset) }

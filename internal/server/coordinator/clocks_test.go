@@ -51,3 +51,16 @@ func TestOnlyAProvedOffsetMakesAClockWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherOfTwoClocksIsNamedAsWrong(t *testing.T) {
+	m, name, now := newShardMonitor(make([]control.ReplicaStatus, 2)...), control.FormatShardGroup(0), time.Now()
+	replicas := m.groups[name].replicas
+	replicas[0].clock, replicas[1].clock = newClockSample(now, 0), newClockSample(now, -time.Hour)
+	group := m.getGroup(name)
+	m.fillClockOffsets(&group, &observations{now: now, clock: newClockOfPeers(3, -time.Hour)})
+	for index, member := range group.Replicas {
+		if member.ClockOffsetSeconds != 0 {
+			t.Errorf("ClockOffsetSeconds of replica %d is %v, expected 0", index, member.ClockOffsetSeconds)
+		}
+	}
+}

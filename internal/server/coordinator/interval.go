@@ -7,7 +7,7 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// recordIdleStart stores the leader's wall clock at the end of the last round, or at the publication of the
+// recordIdleStart stores the majority's time at the end of the last round, or at the publication of the
 // first task. A replica's own [timeline] starts again with its process and with each bundle version.
 type recordIdleStart struct {
 	inRound
@@ -39,5 +39,5 @@ func (s *State) measureIdleTime(observed *observations) time.Duration {
 	if s.round.idleStartUnixNano == 0 {
 		return observed.phaseAge
 	}
-	return max(observed.phaseAge, observed.now.Sub(time.Unix(0, s.round.idleStartUnixNano)))
+	return max(observed.phaseAge, observed.getMajorityTime().Sub(time.Unix(0, s.round.idleStartUnixNano)))
 }

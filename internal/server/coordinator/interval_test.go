@@ -42,3 +42,13 @@ func TestRoundIntervalSurvivesWeatherAndRestarts(t *testing.T) {
 		})
 	}
 }
+
+func TestRoundIntervalFollowsTheMajorityTime(t *testing.T) {
+	f, _ := newTrainedFixture(t)
+	endTime, interval := time.Now(), control.DefaultSchedule.RoundInterval
+	f.runPlanner(&observations{now: endTime})
+	f.runPlanner(&observations{now: endTime.Add(interval), clock: newClockOfPeers(3, -interval, -interval)})
+	if phase := f.service.getState().round.phase; phase != protocol.PhaseIdle {
+		t.Errorf("a leader whose clock is %v ahead has started the phase %v at once", interval, phase)
+	}
+}

@@ -165,7 +165,7 @@ func (s *State) chooseNextVersion(observed *observations) (protocol.RoundID, err
 func chooseVersion(taskPolicy *policy.Policy, lastVersion, lastOpenedRound protocol.RoundID, observed *observations) (protocol.RoundID, error) {
 	switch {
 	case observed.clock.isUnknown:
-		return 0, errors.New("a majority of the coordinator's replicas to report their clocks")
+		return 0, errors.New(unknownClockReason)
 	case observed.mayHaveForgottenSteps && !observed.hasComparedShard:
 		return 0, errors.New(firstComparison) // a higher version would hide the shards' evidence
 	case !taskPolicy.HasClockNumbers():

@@ -244,3 +244,27 @@ func TestCorrectedClocksAreNamedAndSendNoMeterToSleep(t *testing.T) {
 	f.pending.task = &control.TaskChange{Task: *protocoltest.NewTask(2)}
 	f.runAfter(time.Second, checkInWait)
 }
+
+func TestLeaderDecidesNothingBeforeItKnowsTheMajorityTime(t *testing.T) {
+	state := newPhaseState(protocol.PhaseUpload)
+	// The leader's own clock is past the end of the uploads, or precedes the outage of a minute.
+	for _, offset := range []time.Duration{state.task.Policy.ShareLifetime / 16 * 15, -5 * time.Minute} {
+		p, observed := new(planner), observations{now: time.Unix(0, state.round.openingUnixNano).Add(time.Minute + offset), clock: newClockOfPeers(3)}
+		if next := p.chooseTransition(state, &observed); next.command != nil || next.waitingFor != unknownClockReason {
+			t.Errorf("with an offset of %v the leader proposes %T and waits for %q, expected %q", offset, next.command, next.waitingFor, unknownClockReason)
+		}
+		observed.clock = newClockOfPeers(3, -offset, -offset)
+		if next := p.chooseTransition(state, &observed); next.command != nil || p.clock.HoldTime < time.Minute/4 {
+			t.Errorf("with an offset of %v the leader proposes %T and holds the uploads for %v, expected the hold of the outage", offset, next.command, p.clock.HoldTime)
+		}
+	}
+}
+
+func TestNoRoundOpensWhileTwoClocksDisagree(t *testing.T) {
+	f := newClockFixture(t)
+	f.runAfter(time.Second, pausedWait)
+	f.remainingRoundCount, f.observed.clock = 1, newClockOfPeers(3, -2*time.Hour)
+	f.runAfter(3*time.Hour, "clocks to agree")
+	f.observed.clock = newClockOfPeers(3, -2*time.Hour, 0)
+	f.runAfter(0, checkInWait)
+}

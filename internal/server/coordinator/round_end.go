@@ -82,8 +82,8 @@ func (d *driver) getFinalizedStatus(ctx context.Context, historyCount int) (*con
 	if count := len(status.History); count == 0 || !lacksEndTime(&status.History[count-1]) {
 		return status, nil
 	}
-	clockOffset := d.monitor.readMajorityClock(d.memberID, time.Now()).minOffset
-	if end := prepareRoundEnd(d.getState(), d.getTimeline(), clockOffset); end != nil {
+	clock := d.monitor.readMajorityClock(d.memberID, time.Now())
+	if end := prepareRoundEnd(d.getState(), d.getTimeline(), clock.minOffset); end != nil && !clock.isUnknown {
 		if err := d.propose(ctx, end, nil); err != nil {
 			return nil, err
 		}

@@ -8,10 +8,10 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// Replicas count their sleeping meters in memory. The coordinator stores when those return, so that a restart does not hide them.
+// Replicas count their sleeping meters in memory. The coordinator stores when those return, so that a restart or a failure does not hide them.
 // It stores no count: without IDs, it could not tell whether two reports count the same meters.
 
-// sleepRecord is a period, by the leader's wall clock, in which replicas have reported sleeping meters. The zero value has none.
+// sleepRecord is a period, by the majority's time, in which replicas have reported sleeping meters. The zero value has none.
 type sleepRecord struct {
 	FirstUnixNano  int64 // of the first report
 	ReturnUnixNano int64 // by when all have returned
@@ -55,6 +55,18 @@ func (r *sleepRecord) computeReturnDelay(startTime, now time.Time) time.Duration
 	return max(delay, 0)
 }
 
+// computeUnreportedDelay returns for how long meters may sleep that no replica reports, because theirs has restarted or does not answer.
+func (r *sleepRecord) computeUnreportedDelay(observed *observations) (delay time.Duration) {
+	now, shards := observed.getMajorityTime(), &observed.shards
+	if shards.hasUnansweringReplica {
+		delay = min(time.Unix(0, r.ReturnUnixNano).Sub(now), protocol.MaxIdleDelay)
+	}
+	for _, startTime := range []time.Time{shards.lastStartTime, shards.lastCoordinatorStartTime} {
+		delay = max(delay, r.computeReturnDelay(startTime.Add(observed.clock.minOffset), now))
+	}
+	return delay
+}
+
 // recordReturnTimes stores the return of the meters that sleep until the next round, and of those that a pilot makes sleep until the next task.
 type recordReturnTimes struct {
 	inRound
@@ -92,11 +104,12 @@ func (p *planner) chooseInIdlePhase(state *State, observed *observations) transi
 	next, shards, stored := chooseOpening(state, observed), &observed.shards, &state.round.sleeping
 	// The forgotten meters may also be offline, so a round that has its minimum roster does not wait for them.
 	if startsOpening(next.command) && shards.waitingCount < state.task.Policy.MinRosterSize {
-		if delay := max(stored.computeReturnDelay(shards.lastStartTime, observed.now), stored.computeReturnDelay(shards.lastCoordinatorStartTime, observed.now)); delay > 0 {
+		if delay := stored.computeUnreportedDelay(observed); delay > 0 {
 			next = newWait("idle meters to return, within %v (%d are back, and the round needs %d)", delay.Round(time.Second), shards.waitingCount, state.task.Policy.MinRosterSize)
 		}
 	}
-	nextRound, nextTask := newSleepRecord(observed.now, shards.sleepTime), newSleepRecord(observed.now, shards.nextTaskSleepTime)
+	now := observed.getMajorityTime()
+	nextRound, nextTask := newSleepRecord(now, shards.sleepTime), newSleepRecord(now, shards.nextTaskSleepTime)
 	isLater := nextRound.ReturnUnixNano > stored.ReturnUnixNano || nextTask.ReturnUnixNano > state.sleepingForNextTask.ReturnUnixNano
 	if isLater && next.command == nil && !next.needsShardCheck {
 		next.command = &recordReturnTimes{inRound{state.bundle.Version}, nextRound, nextTask}

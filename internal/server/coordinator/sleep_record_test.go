@@ -123,3 +123,33 @@ func TestReleasedCountsOfSleepingMetersReplayToTheirSum(t *testing.T) {
 		t.Errorf("Count is %d, expected 7 as in a snapshot of that release", s.round.sleeping.Count)
 	}
 }
+
+func TestOpeningWaitsForTheSleepingMetersOfASilentReplica(t *testing.T) {
+	f, now := newOperatorFixture(t), time.Now()
+	f.addFirstShard()
+	f.publishChanges(control.TaskChange{Task: f.signTask(1)})
+	requireNoError(f.applyCommand(&setRemainingRoundCount{Count: 0}))
+	f.runPlanner(&observations{now: now, shards: shardTotals{sleepingCount: fleetSize, sleepTime: time.Hour}})
+	state := *f.service.getState()
+	state.remainingRoundCount, state.schedule.RoundInterval = 1, 0
+	minRosterSize := state.task.Policy.MinRosterSize
+	for name, test := range map[string]struct {
+		elapsed      time.Duration
+		waitingCount int
+		isOpening    bool
+	}{
+		"its meters may still sleep":    {time.Minute, minRosterSize - 1, false},
+		"the minimum roster is waiting": {time.Minute, minRosterSize, true},
+		"its meters are due":            {time.Hour + time.Minute, minRosterSize - 1, true},
+	} {
+		const uptimeSeconds = 1e6
+		m := newShardMonitor(control.ReplicaStatus{IsServing: true, IsLeader: true, UptimeSeconds: uptimeSeconds, WaitingCount: test.waitingCount},
+			control.ReplicaStatus{IsServing: true, UptimeSeconds: uptimeSeconds}, control.ReplicaStatus{})
+		m.groups["shard-0"].replicas[2].status = control.MemberStatus{Error: "timeout", IsSilent: true}
+		observed := &observations{now: now.Add(test.elapsed)}
+		observed.shards = m.addShards(1, 0, observed.now)
+		if next := new(planner).chooseTransition(&state, observed); startsOpening(next.command) != test.isOpening {
+			t.Errorf("%s: the planner proposes %T and waits for %q, expected isOpening %v", name, next.command, next.waitingFor, test.isOpening)
+		}
+	}
+}
