@@ -48,3 +48,22 @@ func TestProbeFindsAConnectionThatHasEndedSilently(t *testing.T) {
 		t.Errorf("error is %v, expected a reset", err)
 	}
 }
+
+// The kernel reports a silence of zero until the jiffy of the last acknowledgment has ended.
+func TestSilenceIsZeroOnlyWithoutASocket(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = listener.Close() }()
+	for range 20 {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		openSilence := MeasureSilence(conn)
+		if _ = conn.Close(); openSilence <= 0 || MeasureSilence(conn) != 0 {
+			t.Fatalf("the silence is %v while the socket is open and then %v, expected a positive one and 0", openSilence, MeasureSilence(conn))
+		}
+	}
+}

@@ -60,7 +60,11 @@ func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 
 // MeasureSilence returns the time since conn's last acknowledgment arrived, or zero if conn is no open socket.
 func MeasureSilence(conn net.Conn) time.Duration {
-	return time.Duration(readInfo(conn).Last_ack_recv) * time.Millisecond
+	info := readInfo(conn)
+	if info.State == 0 {
+		return 0
+	}
+	return max(time.Duration(info.Last_ack_recv)*time.Millisecond, time.Nanosecond) // the kernel reports zero for the current jiffy
 }
 
 // MeasureRoundTripTime returns the kernel's estimate for conn, or zero if conn is no open socket. The TCP handshake is its first sample.

@@ -70,3 +70,18 @@ func TestSocketTimesOutIfThePeerStopsReading(t *testing.T) {
 		timer.Stop()
 	}
 }
+
+// The margins of a slow link would allow an hour.
+func TestMaxSilenceLimitsTheTimeoutAndTheGrace(t *testing.T) {
+	t.Parallel()
+	for name, transfer := range map[string]func(*socket, []byte) (int, error){"read": (*socket).Read, "write": (*socket).Write} {
+		s, _ := newQueuedSocket(t, 160<<10, 0)
+		s.setTimeout(time.Hour, time.Second)
+		s.grace = time.Hour
+		timer := time.AfterFunc(time.Minute, func() { _ = s.Close() })
+		if _, err := transfer(s, make([]byte, 8<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: error is %v, expected a timeout", name, err)
+		}
+		timer.Stop()
+	}
+}

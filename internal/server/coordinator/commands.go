@@ -42,6 +42,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(startMeasurement), new(setPlots), new(changeWindow),
 			new(registerVerifier),
 			new(adoptVersion6Rules),
+			new(recordClockWithArrivals),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -129,7 +129,7 @@ func (s *simulation) stepDriver() {
 	next := resolveTransition(context.Background(), &actor.planner, simulatedShards{s, actor, state}, state, s.newObservations(state, actor))
 	if next.command == nil {
 		if s.group.IsFaulty && s.random.DrawEvent(0.05) {
-			s.group.Propose(&recordClock{actor.cursor, actor.clock}, nil, nil)
+			s.group.Propose(&recordClockWithArrivals{recordClock{actor.cursor, actor.clock}}, nil, nil)
 		}
 		return
 	}

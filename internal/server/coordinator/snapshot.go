@@ -16,6 +16,7 @@ func listOldSnapshotDecoders() []func(*State, *wire.Codec) {
 func (s *State) Code(c *wire.Codec) {
 	s.codeVersion5(c)
 	c.Bool(&s.hasVersion6Rules)
+	s.round.clock.codeArrivals(c)
 }
 
 // codeVersion5 codes the fields of snapshot format version 5, with which version 6 starts.
@@ -29,7 +30,7 @@ func (s *State) codeVersion5(c *wire.Codec) {
 	s.lastOpenedRound.Code(c)
 	s.losses.firstKnownRound.Code(c)
 	s.round.chain.Code(c)
-	s.round.clock.Code(c)
+	s.round.clock.codeVersion5(c)
 	s.measurement.Code(c)
 	wire.Optional(c, &s.plots)
 	s.window.Code(c)

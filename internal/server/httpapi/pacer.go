@@ -91,7 +91,7 @@ func (p *Pacer) ScheduleReturn(minDelay time.Duration) time.Duration {
 	return delay
 }
 
-// SetMaxDelay repositions [PacerOptions.MaxDelay].
+// SetMaxDelay changes [PacerOptions.MaxDelay].
 func (p *Pacer) SetMaxDelay(maxDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -136,6 +136,17 @@ func (p *Pacer) CountDeferred() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.deferred.count(time.Now())
+}
+
+// GetLastReturnDelay returns the time by which all deferred meters have returned. Unlike [Pacer.GetBacklogTime], it
+// includes those beyond [PacerOptions.MaxDelay].
+func (p *Pacer) GetLastReturnDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); p.deferred.count(now) > 0 {
+		return p.deferred.getEnd().Sub(now)
+	}
+	return 0
 }
 
 // GetBacklogTime returns the time until the last meter in the queue returns.

@@ -71,7 +71,7 @@ func TestPacerCountsMetersUntilTheyReturn(t *testing.T) {
 // A third of 300,000 meters waits at one replica. Their polls would otherwise take the capacity that the others need.
 func TestWaitingFleetReturnsAtBoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, returnCounts := newKeyQueue().pacer, map[time.Duration]int{}
+		pacer, returnCounts := newKeyQueue(), map[time.Duration]int{}
 		for range 100_000 {
 			returnCounts[pacer.ScheduleReturn(30*time.Second)/time.Second]++
 		}

@@ -39,7 +39,7 @@ func runUploadModel(rosterSize int, rates []int) (idleTime time.Duration, meanDe
 		r.Publish(&control.Directive{Announcement: protocol.Announcement{Cursor: protocol.Cursor{Round: testRound, Phase: protocol.PhaseUpload}}})
 		current, _ := r.watch.Get()
 		for range onlineCount/len(rates) - modelParkedCount {
-			returnCounts[int(current.keyQueue.scheduleReturn(7*time.Second)/modelTick)]++
+			returnCounts[int(current.keyQueue.ScheduleReturn(7*time.Second)/modelTick)]++
 		}
 		replicas, totalRate = append(replicas, r), totalRate+rate
 	}

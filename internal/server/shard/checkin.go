@@ -60,6 +60,7 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 		return cmp.Or(err, pending.verdict)
 	})
 	if s.recordVerdict(pending.Credential.MeterID, round, err); err == nil {
+		call.MarkCheckedIn(round, pending.Credential.MeterID)
 		call.SampleLink(round, int(pending.Credential.MeterID))
 		if pending.Ticket != nil {
 			s.training.extend(round, time.Now().Add(call.GetAllowance()))

@@ -1,0 +1,165 @@
+package coordinator
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/platform/ctxtime"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+)
+
+// absence describes charged meters whose packets are all dropped for a time, which starts absenceStart into the uploads.
+type absence struct {
+	meterCount   int // of fleetSize
+	duration     time.Duration
+	dropoutCount int           // of further meters, which never upload
+	othersTime   time.Duration // in which the rest of the roster uploads
+	hasEvidence  bool          // a replica counts the meters as pending until they time out, and then as silent
+}
+
+const absenceStart = 2 * time.Second
+
+// absentLink serves the meters of an [absence].
+type absentLink struct {
+	serverTLS    *tls.Config
+	start, end   time.Time
+	receiptCount atomic.Int64
+}
+
+// waitForDelivery repeats a packet as TCP does, until one arrives or ctx is done.
+func (l *absentLink) waitForDelivery(ctx context.Context, retransmissionTimeout time.Duration) error {
+	for ; !time.Now().Before(l.start) && time.Now().Before(l.end); retransmissionTimeout *= 2 {
+		if err := ctxtime.Sleep(ctx, retransmissionTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *absentLink) dial(ctx context.Context, _ string) (net.Conn, error) {
+	if err := l.waitForDelivery(ctx, time.Second); err != nil {
+		return nil, err
+	}
+	local, remote := net.Pipe()
+	go l.serveConnection(tls.Server(remote, l.serverTLS))
+	return local, nil
+}
+
+// serveConnection commits an upload unless the meter has closed the connection before its delivery.
+func (l *absentLink) serveConnection(conn net.Conn) {
+	ctx, cancel := context.WithCancel(context.Background())
+	requests := make(chan *http.Request, 2)
+	go func() {
+		defer close(requests)
+		defer cancel()
+		for reader := bufio.NewReader(conn); ; {
+			request, err := http.ReadRequest(reader)
+			if err != nil {
+				return
+			}
+			requests <- request
+		}
+	}()
+	for request := range requests {
+		if l.waitForDelivery(ctx, 200*time.Millisecond) != nil {
+			return
+		}
+		if request.Method != http.MethodGet {
+			l.receiptCount.Add(1)
+		}
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n") // the meter may have left
+	}
+}
+
+// countLostMeters runs a [client.Session] for each absent meter beside a planner, and returns how many lack a receipt at the seal.
+func countLostMeters(t *testing.T, test absence) (lostCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		issuer, err := authority.New()
+		requireNoError(err)
+		certificate, err := issuer.IssueServer("test")
+		requireNoError(err)
+		node, err := identity.ParseNode(certificate, issuer.GetTrust())
+		requireNoError(err)
+		start := time.Now()
+		link := &absentLink{serverTLS: node.NewPublicTLS(), start: start.Add(absenceStart), end: start.Add(absenceStart + test.duration)}
+		link.serverTLS.SessionTicketsDisabled = true // a pipe has no buffer for them
+		var meters sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		defer meters.Wait()
+		defer cancel()
+		for index := range test.meterCount {
+			meters.Go(func() {
+				session := client.New(client.Options{TLS: issuer.GetTrust().NewMeterTLS(), Dial: link.dial}).NewSession([]string{"a", "b", "c"})
+				defer session.Close()
+				session.GetRetrySpread = func() (time.Duration, bool) { return 83 * time.Second, true }
+				_, err := session.Send(ctx, client.Request{Route: protocol.RouteRoundKey, Arguments: []any{1}})
+				requireNoError(err)
+				time.Sleep(absenceStart + time.Second*time.Duration(index)/time.Duration(test.meterCount))
+				session.IsCharged = true
+				_, _ = session.Send(ctx, client.Request{Route: protocol.RouteRecord, Arguments: []any{1}}) // ends with ctx
+			})
+		}
+		s, p := newPhaseState(protocol.PhaseUpload), new(planner)
+		for ; ; time.Sleep(pollInterval) {
+			age := time.Since(start)
+			observed := &observations{now: time.Now(), roundAge: age, phaseAge: age, hasComparedShard: true}
+			lostCount = test.meterCount - int(link.receiptCount.Load())
+			observed.shards.receiptCount = countArrivals(age.Seconds(), test.othersTime.Seconds(), fleetSize-test.meterCount-test.dropoutCount) + test.meterCount - lostCount
+			if test.hasEvidence && age < absenceStart+protocol.SilenceTimeout {
+				observed.shards.pending.uploadCount = lostCount
+			} else if test.hasEvidence {
+				observed.shards.pending.silentCount = lostCount
+			}
+			if next := p.chooseTransition(s, observed).command; next != nil {
+				if _, isSealed := next.(*closeUpload); !isSealed {
+					t.Errorf("the command is %T, expected closeUpload", next)
+				}
+				return
+			}
+		}
+	})
+	return lostCount
+}
+
+func TestAbsentMetersReturnBeforeTheSeal(t *testing.T) {
+	for name, test := range map[string]absence{
+		"2.5% for 1.5 s":              {meterCount: 25, duration: 1500 * time.Millisecond, hasEvidence: true},
+		"2.5% for 1.5 s and dropouts": {meterCount: 25, duration: 1500 * time.Millisecond, dropoutCount: 29, hasEvidence: true},
+		"4% for 12 s":                 {meterCount: 40, duration: 12 * time.Second, hasEvidence: true},
+		"4% for 12 s and dropouts":    {meterCount: 40, duration: 12 * time.Second, dropoutCount: 29, hasEvidence: true},
+		"25% for 100 s":               {meterCount: 250, duration: 100 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, test.othersTime = range []time.Duration{absenceStart, absenceStart + test.duration/2, absenceStart + test.duration} {
+				if lostCount := countLostMeters(t, test); lostCount > fleetSize/200 {
+					t.Errorf("with othersTime %v, %d of %d meters are charged without a receipt, expected at most 0.5%%", test.othersTime, lostCount, fleetSize)
+				}
+			}
+		})
+	}
+}
+
+// No replica knows of the absent meters, and the others finish before, at or after the end of the absence.
+func TestAbsenceWithinTheQuietPeriodLeavesUnderFivePercentMissing(t *testing.T) {
+	for _, meterCount := range []int{51, 70, 120} {
+		duration := computeRosterPeriod(meterCount, fleetSize) - protocol.MaxRetryGap
+		for _, othersTime := range []time.Duration{absenceStart, absenceStart + duration, absenceStart + 2*duration} {
+			if lostCount := countLostMeters(t, absence{meterCount: meterCount, duration: duration, othersTime: othersTime}); lostCount >= fleetSize/20 {
+				t.Errorf("%d of %d meters that are away for %v lack a receipt, expected under 5%% of %d", lostCount, meterCount, duration, fleetSize)
+			}
+		}
+	}
+}
