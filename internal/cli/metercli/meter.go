@@ -25,6 +25,7 @@ import (
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/worker"
+	"blindcohort/internal/platform/logwriter"
 	"blindcohort/internal/platform/subprocess"
 	"blindcohort/internal/protocol/identity"
 )
@@ -126,6 +127,10 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			return err
 		}
 		resident.EvictProgram() // again, for the pages that were in use before the restart
+		// The worker and the learner fill the same output, so waiting for it would show a server how much they have logged.
+		log := logwriter.New(command.ErrOrStderr(), 0, options.Logger)
+		defer log.Flush()
+		options.Logger = slog.New(slog.NewTextHandler(log, nil))
 		return daemon.Run(command.Context(), &options)
 	}
 	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")

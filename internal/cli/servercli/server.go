@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/cli/program"
+	"blindcohort/internal/platform/logwriter"
 	"blindcohort/internal/server"
 	"blindcohort/internal/server/overview"
 )
+
+// logWriteTimeout is how long a log call waits for the output. It is well below the election timeout.
+const logWriteTimeout = 100 * time.Millisecond
 
 // Run executes the command line of blindcohort-server and returns the process's exit code.
 func Run(arguments []string) int {
@@ -44,7 +49,7 @@ is bootstrapped again.`,
 			if err != nil {
 				return err
 			}
-			logWriter := server.NewLogWriter(os.Stderr)
+			logWriter := logwriter.New(os.Stderr, logWriteTimeout, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 			defer logWriter.Flush()
 			environment := server.NewEnvironment(slog.New(slog.NewJSONHandler(logWriter, nil)))
 			if !isBootstrap {

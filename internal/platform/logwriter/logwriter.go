@@ -1,25 +1,24 @@
-package server
+// Package logwriter keeps a blocked log output, such as a file on a hanging disk, from blocking the program that logs.
+package logwriter
 
 import (
 	"bytes"
 	"io"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 )
 
-const (
-	// logWriteTimeout is how long a log call waits for the output. It is well below the election timeout.
-	logWriteTimeout = 100 * time.Millisecond
-	// maxQueuedLogSize bounds the bytes that wait for a blocked output.
-	maxQueuedLogSize = 1 << 20
-)
+// maxQueuedLogSize bounds the bytes that wait for a blocked output.
+const maxQueuedLogSize = 1 << 20
 
-// LogWriter keeps a blocked output, such as a file on a hanging disk, from blocking the replica's event loop.
-// A write to an idle output waits for up to [logWriteTimeout]. While a line is being written, later ones are queued
-// without waiting. A crash loses the queued lines, and the oldest beyond [maxQueuedLogSize] are dropped.
-type LogWriter struct {
-	output io.Writer
+// Writer is the output of one log handler. A write to an idle output waits for up to its timeout. While a line is being
+// written, later ones are queued without waiting. A crash loses the queued lines, and the oldest beyond [maxQueuedLogSize] are dropped.
+type Writer struct {
+	output     io.Writer
+	timeout    time.Duration
+	dropLogger *slog.Logger
 
 	mutex        sync.Mutex
 	lines        [][]byte
@@ -28,11 +27,13 @@ type LogWriter struct {
 	drained      chan struct{} // closed when drainQueue returns; nil unless it is running
 }
 
-// NewLogWriter returns a writer for the JSON lines of one log handler.
-func NewLogWriter(output io.Writer) *LogWriter { return &LogWriter{output: output} }
+// New returns a writer whose calls wait for output for at most timeout. dropLogger must write to output directly.
+func New(output io.Writer, timeout time.Duration, dropLogger *slog.Logger) *Writer {
+	return &Writer{output: output, timeout: timeout, dropLogger: dropLogger}
+}
 
 // Write takes one line. It never fails, because a logger cannot report the output's errors.
-func (w *LogWriter) Write(line []byte) (int, error) {
+func (w *Writer) Write(line []byte) (int, error) {
 	w.mutex.Lock()
 	w.lines, w.queuedSize = append(w.lines, bytes.Clone(line)), w.queuedSize+len(line)
 	for w.queuedSize > maxQueuedLogSize && len(w.lines) > 1 {
@@ -48,15 +49,19 @@ func (w *LogWriter) Write(line []byte) (int, error) {
 	w.mutex.Unlock()
 
 	go w.drainQueue()
+	if w.timeout == 0 {
+		runtime.Gosched() // with one processor, the line is then normally written before the caller continues
+		return len(line), nil
+	}
 	select {
 	case <-drained:
-	case <-time.After(logWriteTimeout):
+	case <-time.After(w.timeout):
 	}
 	return len(line), nil
 }
 
 // Flush waits, without a timeout, until the output has taken all queued lines.
-func (w *LogWriter) Flush() {
+func (w *Writer) Flush() {
 	w.mutex.Lock()
 	drained := w.drained
 	w.mutex.Unlock()
@@ -65,14 +70,14 @@ func (w *LogWriter) Flush() {
 	}
 }
 
-func (w *LogWriter) drainQueue() {
+func (w *Writer) drainQueue() {
 	w.mutex.Lock()
 	for len(w.lines) > 0 {
 		line, droppedCount := w.popLine(), w.droppedCount
 		w.droppedCount = 0
 		w.mutex.Unlock()
 		if droppedCount > 0 {
-			slog.New(slog.NewJSONHandler(w.output, nil)).Warn("log lines were dropped while the output was blocked", "line_count", droppedCount)
+			w.dropLogger.Warn("log lines were dropped while the output was blocked", "line_count", droppedCount)
 		}
 		_, _ = w.output.Write(line)
 		w.mutex.Lock()
@@ -83,7 +88,7 @@ func (w *LogWriter) drainQueue() {
 }
 
 // popLine removes the oldest line. It requires the mutex.
-func (w *LogWriter) popLine() []byte {
+func (w *Writer) popLine() []byte {
 	line := w.lines[0]
 	w.lines[0] = nil
 	w.lines, w.queuedSize = w.lines[1:], w.queuedSize-len(line)

@@ -1,4 +1,4 @@
-package server
+package logwriter
 
 import (
 	"fmt"
@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 )
+
+const logWriteTimeout = 100 * time.Millisecond
 
 // delayedOutput blocks every write until readyTime.
 type delayedOutput struct {
@@ -25,7 +27,7 @@ func (o *delayedOutput) Write(line []byte) (int, error) {
 func TestLogWriterIsSynchronousWhileItsOutputResponds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		output := new(delayedOutput)
-		logger := slog.New(slog.NewJSONHandler(NewLogWriter(output), nil))
+		logger := slog.New(slog.NewJSONHandler(New(output, logWriteTimeout, slog.New(slog.NewJSONHandler(output, nil))), nil))
 		for index := range 3 {
 			output.readyTime = time.Now().Add(logWriteTimeout / 2)
 			logger.Error("the disk has failed")
@@ -41,7 +43,7 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 		const lineSize, droppedCount = 1024, 7
 		startTime := time.Now()
 		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
-		writer := NewLogWriter(output)
+		writer := New(output, logWriteTimeout, slog.New(slog.NewJSONHandler(output, nil)))
 		var lines []string
 		for index := range 1 + droppedCount + maxQueuedLogSize/lineSize {
 			lines = append(lines, fmt.Sprintf("%*d", lineSize, index))
@@ -56,6 +58,21 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 		}
 		if expected := fmt.Sprintf(`"line_count":%d}`, droppedCount); !strings.Contains(output.lines[1], expected) {
 			t.Errorf("the warning is %q, expected %s", output.lines[1], expected)
+		}
+	})
+}
+
+func TestLogWriterWithoutTimeoutNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
+		writer := New(output, 0, nil)
+		_, _ = fmt.Fprint(writer, "line") // never fails
+		if elapsed := time.Since(startTime); elapsed != 0 {
+			t.Errorf("the write took %v, expected no time", elapsed)
+		}
+		if writer.Flush(); !slices.Equal(output.lines, []string{"line"}) {
+			t.Errorf("the output is %q, expected the line", output.lines)
 		}
 	})
 }
