@@ -1,8 +1,10 @@
 package meter
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -105,9 +107,10 @@ func (f *Forecast) addRow(row []string) error {
 
 // ListProblems returns what `blindcohort meter status` reports as problems.
 func (m *Meter) ListProblems() (problems []Problem, err error) {
-	status, err := daemon.LoadStatus(m.config.StateDirectory, time.Now())
-	if err != nil {
-		return nil, err
+	output, err := runSubcommand("status", m.config.StateDirectory, "--json") // also fails if there is a problem
+	var status daemon.Status
+	if decodeErr := json.Unmarshal(output, &status); decodeErr != nil {
+		return nil, cmp.Or(err, fmt.Errorf("meter: decode the status: %w", decodeErr))
 	}
 	for _, problem := range status.Problems {
 		problems = append(problems, Problem(problem))

@@ -61,7 +61,10 @@ func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path
 	outcomes, outcomesErr := loadOutcomes(stateDirectory)
 	report, reportErr := worker.LoadReport(stateDirectory)
 	freeSize, spaceErr := measureFreeSpace(stateDirectory)
-	if err := errors.Join(summaryErr, outcomesErr, reportErr, spaceErr); err != nil {
+	if reportErr = errors.Join(outcomesErr, reportErr); reportErr != nil {
+		reportErr = fmt.Errorf("%w; such a file holds only the status, so delete it, and the meter writes it again", reportErr)
+	}
+	if err := errors.Join(summaryErr, reportErr, spaceErr); err != nil {
 		return nil, err
 	}
 	s := &Status{MeterID: state.secret.meterID, LastOutcomes: append([]RoundOutcome{}, outcomes...), Problems: []worker.Problem{}, Warnings: []string{}}
