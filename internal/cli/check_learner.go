@@ -16,6 +16,7 @@ import (
 	"blindcohort/internal/meter"
 	"blindcohort/internal/meter/external"
 	"blindcohort/internal/operator"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
 )
@@ -29,7 +30,7 @@ A meter whose learner fails is charged for an empty update, so check the learner
 		Example: `  blindcohort check-learner policy.toml --learner 'python3 learner.py' --initial-weights weights.json --readings home.csv`,
 		Args:    cobra.ExactArgs(1),
 	}
-	files, runner := addHomeFlags(command), &external.Runner{ReportLog: func(text string) { command.PrintErrln(text) }}
+	files, runner := addHomeFlags(command), &external.Runner{WaitsAfterInvalidResponse: true, ReportLog: func(text string) { command.PrintErrln(text) }}
 	metercli.AddLearnerFlag(command, &runner.Command)
 	_ = command.MarkFlagRequired("learner")
 	weightsPath := command.Flags().String("initial-weights", "", "the untrained model: a JSON `file` with one array of weights (default: zeros)")
@@ -59,6 +60,16 @@ A meter whose learner fails is charged for an empty update, so check the learner
 		if err != nil {
 			return err
 		}
+		executable, err := subprocess.FindOwnExecutable()
+		if err != nil {
+			return err
+		}
+		group, err := subprocess.NewGroup([]string{executable, "--help"})
+		if err != nil {
+			return err
+		}
+		defer group.Close()
+		runner.GroupID = group.GetID()
 		start := time.Now()
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *trainingTime, fmt.Errorf("--training-time is %v", *trainingTime))
 		defer cancel()

@@ -108,6 +108,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	defer stopSpooler()
 	pedersen.DisableTable()
 	process := worker.NewProcess(options.WorkerCommand)
+	process.HasLearner = options.HasLearner
 	defer process.Close()
 	ticker := newRefreshTicker(options.RefreshInterval)
 	defer ticker.Stop()

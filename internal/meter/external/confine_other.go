@@ -4,5 +4,5 @@ package external
 
 import "errors"
 
-// runConfined fails, because the worker has no process group in which the meter could stop a learner.
-func runConfined(func() error) error { return errors.New("--learner needs Linux") }
+// runConfined fails, because a learner could leave the process group that the meter stops.
+func runConfined(int, func() error) error { return errors.New("--learner needs Linux") }

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
@@ -48,8 +49,10 @@ func ParseCommand(text string) ([]string, error) {
 type Runner struct {
 	// Command is the program and its arguments.
 	Command []string
-	// EndDescendants, if not nil, is called when the learner has been killed.
-	EndDescendants func()
+	// GroupID is the ID of the [subprocess.Group] that the learner joins. It must have no other running member.
+	GroupID int
+	// WaitsAfterInvalidResponse lets a learner with an invalid response run until it exits or the context is done.
+	WaitsAfterInvalidResponse bool
 	// ReportLog receives the end of the learner's standard error, unless that is empty. The learner does not inherit the
 	// meter's, because it could fill that and delay the meter.
 	ReportLog func(text string)
@@ -59,6 +62,9 @@ type Runner struct {
 
 // ComputeUpdate runs the learner on input and home until it has responded or ctx is done. An update that it returns is valid.
 func (r *Runner) ComputeUpdate(ctx context.Context, input learner.Input, home *readings.Hourly) (learner.Update, error) {
+	if r.GroupID <= 1 { // kill(2) would signal the caller's group, or every process
+		return learner.Update{}, fmt.Errorf("GroupID is %d, expected the ID of the learner's process group", r.GroupID)
+	}
 	request, err := encodeRequest(input, home)
 	if err != nil {
 		return learner.Update{}, err
@@ -69,7 +75,7 @@ func (r *Runner) ComputeUpdate(ctx context.Context, input learner.Input, home *r
 		log    logTail
 		update learner.Update
 	)
-	err = runConfined(func() (err error) {
+	err = runConfined(r.GroupID, func() (err error) {
 		update, err = r.runProcess(ctx, input, request, &log)
 		return err
 	})
@@ -82,6 +88,7 @@ func (r *Runner) ComputeUpdate(ctx context.Context, input learner.Input, home *r
 func (r *Runner) runProcess(ctx context.Context, input learner.Input, request []byte, log *logTail) (learner.Update, error) {
 	command := exec.CommandContext(ctx, r.Command[0], r.Command[1:]...)
 	command.Stdin, command.Stderr, command.WaitDelay = bytes.NewReader(request), log, logDelay
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.GroupID}
 	output, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
@@ -92,23 +99,22 @@ func (r *Runner) runProcess(ctx context.Context, input learner.Input, request []
 	defer context.AfterFunc(ctx, func() { _ = output.Close() })() // a descendant may keep the pipe open
 	update, err := readResponse(output, input)
 	wait := sync.OnceValue(command.Wait) // only the response decides the result
-	if errors.Is(err, io.EOF) {
-		_ = wait() // for the exit status
+	isInvalid := err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil
+	if errors.Is(err, io.EOF) || isInvalid && r.WaitsAfterInvalidResponse {
+		_, _ = io.Copy(io.Discard, output) // fails only with ctx
+		_ = wait()                         // for the exit status
 	}
-	_ = command.Process.Kill() // fails only if it has exited
-	if r.EndDescendants != nil {
-		r.EndDescendants()
-	}
+	_ = syscall.Kill(-r.GroupID, syscall.SIGKILL) // cannot fail while the group's leader exists
 	_ = wait()
 	switch {
 	case err == nil:
 		return update, nil
+	case isInvalid:
+		return update, fmt.Errorf("the learner's response is invalid: %w", err)
 	case ctx.Err() != nil:
 		return update, fmt.Errorf("the learner has not responded: %w", context.Cause(ctx))
-	case errors.Is(err, io.EOF):
-		return update, fmt.Errorf("the learner ended without a response (%v)%s", command.ProcessState, log.formatLastLine())
 	default:
-		return update, fmt.Errorf("the learner's response is invalid: %w", err)
+		return update, fmt.Errorf("the learner ended without a response (%v)%s", command.ProcessState, log.formatLastLine())
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/learner"
 )
 
@@ -25,8 +26,18 @@ var (
 
 func runScript(ctx context.Context, script string, input learner.Input) (update learner.Update, log string, err error) {
 	runner := &Runner{Command: []string{"sh", "-c", script}, ReportLog: func(text string) { log = text }}
-	update, err = runner.ComputeUpdate(ctx, input, testHome)
+	update, err = runInGroup(ctx, runner, input, testHome)
 	return update, log, err
+}
+
+func runInGroup(ctx context.Context, runner *Runner, input learner.Input, home *readings.Hourly) (learner.Update, error) {
+	group, err := subprocess.NewGroup([]string{"true"})
+	if err != nil {
+		return learner.Update{}, err
+	}
+	defer group.Close()
+	runner.GroupID = group.GetID()
+	return runner.ComputeUpdate(ctx, input, home)
 }
 
 func TestValidResponses(t *testing.T) {
@@ -96,6 +107,29 @@ func TestRequestHasTheDocumentedFields(t *testing.T) {
 	}
 }
 
+func TestRequestHasAtMost400Days(t *testing.T) {
+	home := &readings.Hourly{Start: testStart, KWh: make([]float32, 401*24)}
+	home.KWh[24] = 7
+	var decoded learner.Input
+	request, err := encodeRequest(testInput, home)
+	if err != nil || json.Unmarshal(request, &decoded) != nil {
+		t.Fatalf("the request does not decode; the error is %v", err)
+	}
+	if actual := decoded.Readings; len(actual.KWh) != 400*24 || actual.KWh[0] != 7 || !actual.Start.Equal(testStart.AddDate(0, 0, 1)) {
+		t.Errorf("the request has %d hours from %v, expected the last 400 days", len(actual.KWh), actual.Start)
+	}
+}
+
+// tee writes its standard output before its file. This learner's output is also larger than a pipe and the limit of a response.
+func TestInvalidResponseCanLeaveTimeToWriteAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "request.json")
+	runner := &Runner{Command: []string{"sh", "-c", "head -c 1000000 /dev/zero; cat >" + path}, WaitsAfterInvalidResponse: true}
+	_, err := runInGroup(t.Context(), runner, testInput, testHome)
+	if content, _ := os.ReadFile(path); !json.Valid(content) || err == nil || !strings.Contains(err.Error(), "invalid") {
+		t.Errorf("the file has %q with error %v, expected the request and an invalid response", content, err)
+	}
+}
+
 func TestLearnerCannotLeaveTheProcessGroup(t *testing.T) {
 	if _, _, err := runScript(t.Context(), "exec setsid true", testInput); err == nil || !strings.Contains(err.Error(), "not permitted") {
 		t.Errorf("error is %v, expected a refused setsid", err)
@@ -130,7 +164,7 @@ func TestPythonExampleLearns(t *testing.T) {
 	input := learner.Input{Spec: learner.Spec{Name: "weekly", WeightCount: 8, Dimension: 9}, Models: [][]float32{slices.Repeat([]float32{9}, 8), weights}}
 	runner := &Runner{Command: []string{"python3", "../../../examples/python/learner.py"}, ReportLog: func(text string) { t.Error(text) }}
 	for range 16 {
-		update, err := runner.ComputeUpdate(t.Context(), input, home)
+		update, err := runInGroup(t.Context(), runner, input, home)
 		if err != nil || update.SlotIndex != 1 {
 			t.Fatalf("the update is %v with error %v, expected slot 1", update, err)
 		}

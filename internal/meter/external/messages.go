@@ -17,13 +17,18 @@ const (
 	maxExtraSize = 64 << 10
 )
 
-// encodeRequest returns input with the readings of home, and with the decoded weather in place of its encoding.
+// maxDayCount limits the readings in a request. The worker also has the current day, and more with --recent-days.
+const maxDayCount = 400
+
+// encodeRequest returns input with the last readings of home, and with the decoded weather in place of its encoding.
 func encodeRequest(input learner.Input, home *readings.Hourly) ([]byte, error) {
 	if home == nil {
 		return nil, errors.New("the home has no readings")
 	}
-	input.Readings = learner.Readings{Start: home.Start, KWh: make([]learner.Energy, len(home.KWh))}
-	for index, kWh := range home.KWh {
+	omittedDayCount := max(home.GetDayCount()-maxDayCount, 0)
+	hours := home.KWh[omittedDayCount*readings.HoursPerDay:]
+	input.Readings = learner.Readings{Start: home.Start.AddDate(0, 0, omittedDayCount), KWh: make([]learner.Energy, len(hours))}
+	for index, kWh := range hours {
 		input.Readings.KWh[index] = learner.Energy(kWh)
 	}
 	return EncodePublicInput(input)

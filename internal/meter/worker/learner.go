@@ -4,9 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 
 	"blindcohort/internal/learning/update"
 	"blindcohort/internal/meter/external"
@@ -16,17 +14,16 @@ import (
 // modelsName is the file that replaces the forecast if the task has another model than the built-in one.
 const modelsName = "models.json"
 
-// newRunner returns the runner of options.LearnerCommand, or nil if there is none. The learner joins the worker's process
-// group, so it runs only when the worker does.
-func newRunner(options *Options) *external.Runner {
+// newRunner returns the runner of options.LearnerCommand, or nil if there is none. The learner joins the process
+// group with the ID groupID, which the meter stops together with the worker.
+func newRunner(options *Options, groupID int) *external.Runner {
 	if options.LearnerCommand == nil {
 		return nil
 	}
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // unlike signal.Ignore, the learner does not inherit this
 	return &external.Runner{
-		Command:        options.LearnerCommand,
-		EndDescendants: func() { _ = syscall.Kill(-os.Getpid(), syscall.SIGHUP) }, // fails only if the worker leads no group
-		ReportLog:      func(text string) { options.Logger.Info("learner wrote to standard error", "text", text) },
+		Command:   options.LearnerCommand,
+		GroupID:   groupID,
+		ReportLog: func(text string) { options.Logger.Info("learner wrote to standard error", "text", text) },
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // On the pipes, a frame is a 4-byte big-endian length followed by a message. The version guards against
 // a program file that was replaced while the meter ran.
 const (
-	formatVersion   = 2
+	formatVersion   = 3
 	frameHeaderSize = 4
 	maxErrorSize    = 256
 )
@@ -62,9 +62,10 @@ const (
 )
 
 type request struct {
-	sequence    uint64
-	kind        requestKind
-	publication *Publication // nil before the first bundle
+	sequence       uint64
+	kind           requestKind
+	publication    *Publication // nil before the first bundle
+	learnerGroupID int          // the same in all requests to one worker; 0 without a learner
 
 	// The last training, for the report. The round is zero if there has been none.
 	trainingRound   protocol.RoundID
@@ -77,6 +78,7 @@ func (r *request) Code(c *wire.Codec) {
 	wire.Uint64(c, &r.sequence)
 	wire.Uint8(c, &r.kind)
 	wire.Optional(c, &r.publication)
+	c.Int(&r.learnerGroupID)
 	r.trainingRound.Code(c)
 	wire.Uint32(c, &r.trainingPurpose.Step)
 	c.Bool(&r.trainingPurpose.IsMeasurement)

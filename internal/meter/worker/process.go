@@ -1,7 +1,7 @@
 // Package worker does everything that depends on a home's readings, in a child process of the meter: it
 // reads them, trains, forecasts, and reports to the owner.
 //
-// The meter holds a [Process], and the child calls [Serve]. The child's process group is stopped with SIGSTOP except during
+// The meter holds a [Process], and the child calls [Serve]. The child and its learner are stopped with SIGSTOP except during
 // a call of one of its methods, so no parser, learner or garbage collection can run
 // beyond the caller's deadline, and none of their memory or failures reaches the process that uses the
 // network. Unfinished work continues in the next call. journal/meter-timing.md compares the alternatives.
@@ -33,6 +33,9 @@ const maxUnansweredTime = 10 * time.Minute
 
 // Process runs a worker on demand, and starts a new one after it has exited or hung. It is safe for concurrent use.
 type Process struct {
+	// HasLearner must be set before the first call if the worker has an [Options.LearnerCommand].
+	HasLearner bool
+
 	command []string
 
 	mutex    sync.Mutex
@@ -43,6 +46,7 @@ type Process struct {
 // child is one worker and the meter's ends of its standard input and output.
 type child struct {
 	process       *os.Process
+	learners      *subprocess.Group // nil without a learner
 	input, output *os.File
 	responses     frameReader
 	unsent        []byte // the rest of a request that a deadline interrupted
@@ -92,7 +96,7 @@ func (p *Process) Close() {
 
 func (p *Process) killChild() {
 	if p.child != nil {
-		_ = p.child.process.Kill() // fails only if it has exited
+		_ = p.child.process.Kill() // fails only if it has exited; the exit also ends its learner
 		_ = errors.Join(p.child.input.Close(), p.child.output.Close())
 		p.child = nil
 	}
@@ -118,7 +122,7 @@ func (p *Process) tryCall(ctx context.Context, message *request, result *respons
 		return ErrUnfinished
 	}
 	if p.child == nil {
-		if p.child, err = startChild(p.command); err != nil {
+		if p.child, err = startChild(p.command, p.HasLearner); err != nil {
 			return fmt.Errorf("start the worker: %w", err)
 		}
 	}
@@ -149,7 +153,20 @@ func (p *Process) explainTimeout(message *request) error {
 	}
 }
 
-func startChild(arguments []string) (*child, error) {
+func startChild(arguments []string, hasLearner bool) (started *child, err error) {
+	var learners *subprocess.Group
+	closeLearners := func() {}
+	if hasLearner {
+		if learners, err = subprocess.NewGroup(arguments); err != nil { // a worker without input exits at once
+			return nil, fmt.Errorf("--learner: %w", err)
+		}
+		closeLearners = learners.Close
+	}
+	defer func() {
+		if err != nil {
+			closeLearners()
+		}
+	}()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stderr = os.Stderr
 	childInput, input, err := os.Pipe()
@@ -163,17 +180,24 @@ func startChild(arguments []string) (*child, error) {
 	}
 	defer childOutput.Close()
 	command.Stdin, command.Stdout = childInput, childOutput
-	// The pipes report the exit. The signal fails only if no learner is left.
-	if err := subprocess.StartBound(command, func(error) { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }); err != nil {
+	err = subprocess.StartBound(command, func(error) { // the pipes report the exit
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // fails unless a learner was about to change its group
+		closeLearners()
+	})
+	if err != nil {
 		return nil, errors.Join(err, input.Close(), output.Close())
 	}
-	return &child{process: command.Process, input: input, output: output, responses: frameReader{input: output}}, nil
+	return &child{process: command.Process, learners: learners, input: input, output: output, responses: frameReader{input: output}}, nil
 }
 
 // exchange continues the worker, sends message and waits for its response. When it returns, which is at
 // once if ctx is done, the worker is stopped again.
 func (c *child) exchange(ctx context.Context, message *request, result *response) error {
 	c.setDeadline(time.Time{})
+	if c.learners != nil {
+		message.learnerGroupID = c.learners.GetID()
+		defer openLearnerWindow(ctx, c.learners)() // after the worker has stopped, so that it starts no other
+	}
 	start, interrupted := time.Now(), make(chan struct{})
 	cancelInterrupt := context.AfterFunc(ctx, func() {
 		c.setDeadline(time.Now())
@@ -223,7 +247,7 @@ func (c *child) exchange(ctx context.Context, message *request, result *response
 	return nil
 }
 
-// signalGroup sends signal to the worker and to the processes of its learner. It fails once the worker has exited, because
+// signalGroup sends signal to the worker, and to a learner that has not joined its own group yet. It fails once the worker has exited, because
 // the ID of its group may then be reused.
 func (c *child) signalGroup(signal syscall.Signal) error {
 	err := c.process.Signal(signal)

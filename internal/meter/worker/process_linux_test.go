@@ -32,6 +32,8 @@ func TestMain(m *testing.M) {
 		if err := Serve(context.Background(), options, os.Stdin, os.Stdout); err != nil {
 			panic(err)
 		}
+	case "meter": // trains with a learner until it is killed
+		runMeterProcess(os.Args[1])
 	case "spin":
 		for {
 			_ = os.Getpid()
@@ -55,6 +57,7 @@ func TestMain(m *testing.M) {
 
 func startProcess(t *testing.T, directory, mode string) *Process {
 	process := NewProcess([]string{os.Args[0], directory, mode})
+	process.HasLearner = mode == "learner"
 	t.Cleanup(process.Close)
 	return process
 }

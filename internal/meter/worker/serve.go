@@ -44,17 +44,38 @@ func ListStateNames() []string {
 // processor an unfinished forecast does not cost the update.
 type server struct {
 	home        *home
-	runner      *external.Runner // nil for the built-in learner
+	runner      *external.Runner                                            // nil for the built-in learner, and before the first request
+	train       func(context.Context, *Publication) (learner.Update, error) // computeUpdate, except in tests
+	results     chan error                                                  // of Serve
 	outputMutex sync.Mutex
 	output      io.Writer
 }
 
-// Serve answers the requests of a [Process] until input ends. Work may still be running when it returns.
+// Serve answers the requests of a [Process] until input ends or a training hangs. Work may still be running when it
+// returns, so the process must then exit.
 func Serve(ctx context.Context, options *Options, input io.Reader, output io.Writer) error {
 	// The worker's memory depends on the readings, so the kernel must kill it instead of the meter, whose exit a
 	// server would see. Raising the score needs no privilege, and fails only on a system without the file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
-	s := &server{home: newHome(options), runner: newRunner(options), output: output}
+	s := &server{home: newHome(options), output: output, results: make(chan error, 1)}
+	s.train = s.computeUpdate
+	return s.serve(ctx, options, input)
+}
+
+func (s *server) serve(ctx context.Context, options *Options, input io.Reader) error {
+	go func() { s.reportResult(s.readRequests(ctx, options, input)) }()
+	return <-s.results
+}
+
+// reportResult makes [Serve] return err, unless it has a result already.
+func (s *server) reportResult(err error) {
+	select {
+	case s.results <- err:
+	default:
+	}
+}
+
+func (s *server) readRequests(ctx context.Context, options *Options, input io.Reader) error {
 	refreshes, checks := make(chan *request, 1), make(chan *request, 1)
 	defer close(refreshes)
 	defer close(checks)
@@ -73,6 +94,9 @@ func Serve(ctx context.Context, options *Options, input io.Reader, output io.Wri
 		}
 		if count := s.home.source.monitor.runningCount.Load(); count > maxBlockedReadCount {
 			return fmt.Errorf("%d reads of %s have not returned", count, options.ReadingsPath)
+		}
+		if s.runner == nil && options.LearnerCommand != nil {
+			s.runner = newRunner(options, message.learnerGroupID)
 		}
 		switch message.kind {
 		case kindSettingsCheck:
@@ -118,10 +142,17 @@ func (s *server) runRefreshes(ctx context.Context, requests <-chan *request) {
 
 func (s *server) startTraining(ctx context.Context, message *request) (cancel func()) {
 	ctx, cancel = context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		if err := waitForTraining(ctx, done); err != nil {
+			s.reportResult(err)
+		}
+	}()
 	go func() {
 		result := &response{sequence: message.sequence, kind: kindTraining, values: make([]float32, message.publication.Recipe.GetDimension())}
 		s.sendResponse(result, catchPanic(func() error {
-			trained, err := s.computeUpdate(ctx, message.publication)
+			defer close(done)
+			trained, err := s.train(ctx, message.publication)
 			result.slot = trained.SlotIndex
 			copy(result.values, trained.Values)
 			clear(trained.Values)
