@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 
@@ -121,5 +122,15 @@ func TestMeasureSizeMatchesTheEncoding(t *testing.T) {
 	})
 	if actual, expected := wire.MeasureSize(message), len(wire.Marshal(message)); actual != expected {
 		t.Errorf("size is %d, expected %d", actual, expected)
+	}
+}
+
+func TestIntegerOutOfRangeDoesNotDecodeAsAnother(t *testing.T) {
+	for _, value := range []int{-1, math.MinInt, math.MinInt + 600} {
+		var decoded int
+		encoded := wire.Marshal(wire.Func(func(c *wire.Codec) { c.Int(&value) }))
+		if err := wire.Unmarshal(encoded, wire.Func(func(c *wire.Codec) { c.Int(&decoded) })); err == nil {
+			t.Errorf("%d decodes as %d, expected an error", value, decoded)
+		}
 	}
 }
