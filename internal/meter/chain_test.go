@@ -17,6 +17,44 @@ import (
 	"blindcohort/internal/tests/releasedtest"
 )
 
+func TestAcceptedTaskIsRefusedAfterAPilotOfOtherMeters(t *testing.T) {
+	t.Parallel()
+	issuer, err := authority.New()
+	releasedtest.Check(t, err)
+	first, pilot := protocoltest.NewTask(1), protocoltest.NewTask(2)
+	first.Chain = policy.NewChain(time.Unix(1, 0))
+	first, err = issuer.SignTask(*first)
+	releasedtest.Check(t, err)
+	pilot.PilotMeters, pilot.Chain = policy.MeterRanges{{First: 2, Last: 5}}, policy.NewChain(time.Unix(2, 0), first)
+	pilot, err = issuer.SignTask(*pilot)
+	releasedtest.Check(t, err)
+	var served *policy.Task
+	keys := identity.NewMeterKeys([32]byte{1})
+	config := Config{
+		Keys: keys, Credential: issuer.Enroll(1, keys.GetPublicKeys(), false), Trust: issuer.GetTrust(), Servers: []string{"unused:1"}, Store: new(store.Memory),
+		Network: client.Options{Intercept: func(context.Context, *client.Request, client.Sender) (client.Response, error) {
+			return client.Response{Status: http.StatusOK, Body: wire.Marshal(served)}, nil
+		}},
+	}
+	announceTask := func(m *Meter, task *policy.Task) error {
+		served, m.announcement.TaskDigest = task, task.ComputeDigest()
+		return m.updateTask(t.Context())
+	}
+	running, err := New(config)
+	releasedtest.Check(t, err)
+	releasedtest.Check(t, announceTask(running, first))
+	if announceTask(running, pilot) == nil {
+		t.Fatal("the meter has accepted a pilot of other meters")
+	}
+	restarted, err := New(config)
+	releasedtest.Check(t, err)
+	for _, m := range []*Meter{running, restarted} {
+		if err := announceTask(m, first); err == nil || !strings.Contains(err.Error(), "task 1 is older than task 2") {
+			t.Errorf("the error is %v, expected a refusal of the replaced task", err)
+		}
+	}
+}
+
 // A rebuilt or breached cluster serves whatever the authority has signed.
 func TestMeterRefusesATaskThatOmitsItsNewestOne(t *testing.T) {
 	t.Parallel()

@@ -73,14 +73,11 @@ func (m *Meter) waitForSample(ctx context.Context, next protocol.Cursor) error {
 	refreshTime := getServerTime().Add(minRefreshDelay + rand.N(maxRefreshDelay-minRefreshDelay))
 	for {
 		now := getServerTime()
-		draw, isFound := m.findSampledDraw(now, refreshTime)
-		start := taskPolicy.GetDrawTime(draw)
-		if !isFound {
-			return m.sleepUntilContact(ctx, refreshTime.Sub(now), true)
-		} else if start.Sub(now) > getWakeLeadLimit(taskPolicy) {
-			return m.sleepUntilContact(ctx, start.Sub(now)-DrawWakeLead(taskPolicy), false)
+		draw, isDue := m.findSampledDraw(now, now.Add(min(getWakeLeadLimit(taskPolicy), refreshTime.Sub(now))))
+		if !isDue {
+			return m.sleepUntilContact(ctx, now, refreshTime)
 		}
-		awake, cancel := context.WithTimeout(ctx, start.Add(taskPolicy.DrawInterval+wakeGrace).Sub(now))
+		awake, cancel := context.WithTimeout(ctx, taskPolicy.GetDrawTime(draw).Add(taskPolicy.DrawInterval+wakeGrace).Sub(now))
 		err := m.waitForAnyServer(awake, next)
 		hasPassed := awake.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil || !hasPassed {
@@ -102,10 +99,17 @@ func (m *Meter) updateClockOffset(ctx context.Context) {
 	}
 }
 
-func (m *Meter) sleepUntilContact(ctx context.Context, duration time.Duration, isRefresh bool) error {
-	m.shard.Close()
-	err := client.Sleep(ctx, duration, m.getIdleHandler())
-	m.setRefreshing(isRefresh && err == nil)
+// sleepUntilContact sleeps until shortly before the meter's next draw, or else until refreshTime. The times are those of the
+// servers' clock.
+func (m *Meter) sleepUntilContact(ctx context.Context, now, refreshTime time.Time) error {
+	m.shard.Close() // first, because the duration of the search shows which draw it finds
+	taskPolicy, wakeTime := &m.view.task.Policy, refreshTime
+	draw, isFound := m.findSampledDraw(now, refreshTime)
+	if isFound {
+		wakeTime = taskPolicy.GetDrawTime(draw).Add(-DrawWakeLead(taskPolicy))
+	}
+	err := client.Sleep(ctx, wakeTime.Sub(now), m.getIdleHandler())
+	m.setRefreshing(!isFound && err == nil)
 	return err
 }
 

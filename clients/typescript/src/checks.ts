@@ -209,6 +209,7 @@ export function checkBundle(bundle: Bundle, policy: Policy, stored: Bundle | nul
     policy.sequence,
     policy.sequence,
   );
+  checkRange("step", bundle.step, 1, Infinity);
   decodeModels(bundle.models, policy.recipe);
   checkPublicData(bundle.publicData);
 }

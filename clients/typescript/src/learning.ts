@@ -15,6 +15,8 @@ import { checkRange, ValidationError } from "./errors.js";
 import type { Recipe } from "./messages.js";
 
 const BLOCK_LENGTH = 32;
+/** The years 1 to 9999. */
+const [MIN_DATE, MAX_DATE] = [-719_162, 2_932_896];
 const PublicData = defineVersioned(defineStruct({ firstDate: i32, recordSize: u8, records: bytes }), 2);
 const Version1PublicData = defineVersioned(
   defineStruct({ firstDate: i32, days: defineList(defineFixedBytes(4)) }),
@@ -107,9 +109,12 @@ function decodeDifference(blocks: Buffer, index: number): number {
 
 export function checkPublicData(encoding: Buffer): void {
   if (encoding[0] === 1) {
-    checkRange("day count", decodeMessage(Version1PublicData, encoding).days.length, 0, 400);
+    const { firstDate, days } = decodeMessage(Version1PublicData, encoding);
+    checkRange("first_date", firstDate, MIN_DATE, MAX_DATE);
+    checkRange("day count", days.length, 0, 400);
   } else if (encoding.length > 0) {
-    const { recordSize, records } = decodeMessage(PublicData, encoding);
+    const { firstDate, recordSize, records } = decodeMessage(PublicData, encoding);
+    checkRange("first_date", firstDate, MIN_DATE, MAX_DATE);
     checkRange("record_size", recordSize, 1, 255);
     checkRange("size of the incomplete record", records.length % recordSize, 0, 0);
     checkRange("day count", records.length / recordSize, 0, 400);

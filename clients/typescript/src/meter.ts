@@ -154,12 +154,13 @@ export class Meter {
       }
       const draw = computeDraw(task.policy, round);
       if (!mayJoinDraw(this.identity, task.policy, draw)) {
-        const sleepMs = computeSleepMs(this.identity, task.policy, draw, Date.now());
+        const nowMs = Date.now();
+        const sleepMs = computeSleepMs(this.identity, task.policy, draw, nowMs);
         if (sleepMs > 0) {
           this.options.log(
             `sleeping for ${Math.round(sleepMs / 1000)} s: round ${round} does not sample the meter`,
           );
-          await sleep(sleepMs, undefined, { signal: this.options.signal });
+          await sleep(Math.max(nowMs + sleepMs - Date.now(), 0), undefined, { signal: this.options.signal });
           continue;
         }
       } else if (phase <= Phase.checkIn) {
@@ -182,7 +183,8 @@ export class Meter {
     if (task === null) return null;
     this.verifyTask(task);
     const newest = this.storage.state.refusedTask ?? stored;
-    if (!isStored && newest !== null) checkTaskSuccession(task, newest);
+    // A refused task replaces the stored one too.
+    if (newest !== null && newest !== task) checkTaskSuccession(task, newest);
     const { credential } = this.identity;
     try {
       checkEnrollment(task, credential);

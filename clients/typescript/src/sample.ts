@@ -42,15 +42,20 @@ export function mayJoinDraw(identity: Identity, policy: Policy, draw: number): b
   );
 }
 
-/** Returns the time until the next refresh, or until shortly before the meter's next draw from `minDraw` on. */
+/**
+ * Returns the time until the next refresh, or until shortly before the meter's next draw from `minDraw` on.
+ * Unless a draw is due, it evaluates all draws before the refresh, because a server can time the search by closing the connection.
+ */
 export function computeSleepMs(identity: Identity, policy: Policy, minDraw: number, nowMs: number): number {
   const intervalMs = Number(policy.drawInterval) / 1e6;
   const elapsedMs = nowMs - computeRoundTimeMs(policy, 0n);
   const refreshDelayMs = randomInt(MIN_REFRESH_DELAY_MS, MAX_REFRESH_DELAY_MS);
+  let sleepMs = refreshDelayMs;
   for (let draw = Math.max(minDraw, Math.floor(elapsedMs / intervalMs)); draw < policy.maxRound; draw++) {
     const delayMs = draw * intervalMs - elapsedMs - Math.min(MAX_WAKE_LEAD_MS, intervalMs / 5);
     if (delayMs > refreshDelayMs) break;
-    if (mayJoinDraw(identity, policy, draw)) return Math.max(delayMs, 0);
+    if (mayJoinDraw(identity, policy, draw)) sleepMs = Math.min(sleepMs, delayMs);
+    if (sleepMs <= 0) return 0;
   }
-  return refreshDelayMs;
+  return sleepMs;
 }

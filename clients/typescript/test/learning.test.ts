@@ -76,3 +76,10 @@ test("weather must have its stated number of days", () => {
     checkPublicData(decodeHex("01" + "00005000" + "00000002" + "80407878"));
   }, ValidationError);
 });
+
+test("weather must start in the years 1 to 9999", () => {
+  for (const encoding of ["01" + "80000000" + "00000000", "02" + "7ffffff0" + "04" + "00000000"])
+    assert.throws(() => {
+      checkPublicData(decodeHex(encoding));
+    }, /first_date/);
+});

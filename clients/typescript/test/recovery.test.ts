@@ -68,6 +68,13 @@ test("a task must descend from a pilot that has excluded the meter", async (t) =
   await assert.rejects(runMeter(createStateDirectory(t, { refusedTask }), crashAtRecord), /does not descend/);
 });
 
+test("the stored task gets no bundle and no check-in once a refused task has replaced it", async (t) => {
+  const refusedTask = { ...task, policy: { ...task.policy, sequence: task.policy.sequence + 1 } };
+  const directory = createStateDirectory(t, { task, refusedTask });
+  await assert.rejects(runMeter(directory, crashAtRecord), /policy\.sequence/);
+  assert.equal(Storage.open(directory).state.bundle, null);
+});
+
 test("a pending upload reaches a shard that only the announced task allows", async (t) => {
   const directory = createStateDirectory(t);
   await assert.rejects(runMeter(directory, crashAtRecord), crash);

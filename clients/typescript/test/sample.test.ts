@@ -41,3 +41,20 @@ test("a meter wakes before its draw, and otherwise within an hour", () => {
     assert.ok(valid ? sleepMs === 540_000 : sleepMs > 600_000 && sleepMs < 3_600_000, `${sleepMs} ms`);
   }
 });
+
+test("the number of evaluated draws does not show the next one that samples the meter", () => {
+  const frequent = { ...policy, drawInterval: 300_000_000_000n };
+  const startMs = computeRoundTimeMs(frequent, 0n) + vectors.draw * 300_000;
+  for (const { identity } of meters) {
+    let count = 0;
+    const counting = {
+      credential: identity.credential,
+      get keys() {
+        count++;
+        return identity.keys;
+      },
+    };
+    computeSleepMs(counting, frequent, vectors.draw, startMs - 600_000);
+    assert.ok(count >= 8, `${count} draws, expected at least the 8 before the earliest refresh`);
+  }
+});
