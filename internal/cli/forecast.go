@@ -50,7 +50,7 @@ and this command divides it among the groups.`,
 	holidaysPath := flags.String("holidays", "", holidaysUsage+" (default: those of the task)")
 	metercli.AddTimeZoneFlag(command, &options.zone, "the homes' IANA time `zone`; without it, all timestamps are local time without an offset")
 	setBackupAction(command, "load profiles", func(backup *control.Backup) error {
-		measured, err := operator.NewProfiles(backup)
+		measured, err := loadProfiles(backup, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -77,11 +77,10 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 	}
 	date := o.chooseDate(series, warnings)
 	demands, err := measured.ForecastDemand(series, o.holidays, date)
-	if err != nil {
+	if errors.Is(err, profiles.ErrNotMeasured) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
-	}
-	if !measured.HasAllSeasons() {
-		fmt.Fprintf(warnings, "Warning: the profiles were measured on less than a year, up to %s, and are unreliable in other seasons.\n", measured.LastDay)
 	}
 	totals, err := o.loadTotals(date)
 	if err != nil {

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/weather"
-	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
@@ -30,19 +30,30 @@ func newMeasureCommand(connection *operatorConnection) *cobra.Command {
 		Short: "Measure each group's load profile",
 		Long: `Run the measurement rounds, in which each home uploads its load profile once a year, and print their
 progress. The task needs "plan --profile-years". The rounds run even if training is paused or complete,
-and continue if this command ends. "operator pause" stops them, and this command continues them.`,
+and continue if this command ends. "operator pause" stops them, and this command continues them with
+the earlier flags. Once a round has results, only --home-count and --round-count can change.`,
 		Args: cobra.NoArgs,
 	}
-	var parameters profiles.Parameters
+	var options operator.MeasureOptions
 	flags := command.Flags()
-	roundCount := flags.Int("round-count", profiles.DefaultRoundCount, "the most rounds; the measurement ends earlier when too few homes are left")
-	flags.IntVar(&parameters.HomeCount, "home-count", 0, "the number of enrolled homes (default: the policy's fleet_size)")
-	flags.Float64Var(&parameters.MeanLoadKW, "mean-load", profiles.DefaultMeanLoadKW, "the approximate mean load per home, in `kW`")
-	flags.IntVar(&parameters.DayCount, "day-count", profiles.DefaultDayCount, "the number of days that homes fit")
-	flags.Var((*dateValue)(&parameters.LastDay), "last-day", "the last of those days (default: yesterday, or the published weather's last day if that is earlier)")
+	flags.IntVar(&options.RoundCount, "round-count", 0, fmt.Sprintf("the most rounds; the measurement ends earlier when too few homes are left (default %d)", profiles.DefaultRoundCount))
+	flags.IntVar(&options.HomeCount, "home-count", 0, "the number of enrolled homes (default: the policy's fleet_size)")
+	flags.Float64Var(&options.MeanLoadKW, "mean-load", 0, fmt.Sprintf("the approximate mean load per home, in `kW` (default %v)", profiles.DefaultMeanLoadKW))
+	flags.IntVar(&options.DayCount, "day-count", 0, fmt.Sprintf("the number of days that homes fit (default %d)", profiles.DefaultDayCount))
+	flags.Var((*dateValue)(&options.LastDay), "last-day", "the last of those days (default: yesterday, or the published weather's last day if that is earlier)")
+	flags.BoolVar(&options.AllowsUntrained, "allow-untrained", false, "measure although no round has trained the groups")
 	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
-		if err := client.StartMeasurement(ctx, parameters, *roundCount); err != nil {
+		for _, name := range []string{"round-count", "home-count", "mean-load", "day-count"} {
+			if value, _ := strconv.ParseFloat(flags.Lookup(name).Value.String(), 64); flags.Changed(name) && !(value > 0) {
+				return fmt.Errorf("--%s is %v, expected a positive number", name, value)
+			}
+		}
+		report, err := client.StartMeasurement(ctx, options)
+		if err != nil {
 			return err
+		}
+		if report.Weather == nil && !report.IsMeasuring() {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: no weather is published, so a new measurement depends only on the calendar.")
 		}
 		if err := followMeasurement(command, connection, client); err != nil {
 			return err
@@ -70,11 +81,14 @@ func followMeasurement(command *cobra.Command, connection *operatorConnection, c
 			printedRound = summary.Round
 		}
 		switch {
-		case !report.IsMeasuring():
+		case !report.IsMeasuring() && !report.IsMeasurementRound:
 			return nil
+		case !report.IsMeasuring(): // a pause lets the open round finish
 		case report.HaltReason != "":
 			return fmt.Errorf("%s; the measurement continues after `blindcohort operator resume`", report.HaltReason)
-		case isFirst || time.Since(logTime) >= measurementLogInterval:
+		case isFirst: // what the round waits for may still be that of training
+			fmt.Fprintf(command.OutOrStdout(), "Measurement round %d of at most %d is due.\n", report.Measurement.RoundCount+1, report.Measurement.PlannedRoundCount)
+		case time.Since(logTime) >= measurementLogInterval:
 			logTime = time.Now()
 			fmt.Fprintln(command.OutOrStdout(), describeMeasurementProgress(report))
 		}
@@ -118,7 +132,7 @@ func finishMeasurement(ctx context.Context, command *cobra.Command, client *oper
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nThese homes can upload again from %s. Save the results with \"operator backup\", and read them with "+
-		"\"groups\", \"quality\" and \"forecast\".\n", measured.DescribeSource(), measured.Record.GetStartTime().Add(measurement.MinInterval).Format(time.DateOnly))
+		"\"groups\", \"quality\" and \"forecast\".\n", measured.DescribeSource(), measured.Record.GetExpiryTime().Format(time.DateOnly))
 	return client.PublishPlots(ctx, measured)
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -27,13 +28,33 @@ type profileReport[T any] struct {
 	Groups           []T       `json:"groups"`
 }
 
+// loadProfiles returns the latest results of backup, and prints their warnings.
+func loadProfiles(backup *control.Backup, warnings io.Writer) (operator.Profiles, error) {
+	measured, err := operator.NewProfiles(backup)
+	if err == nil {
+		for _, warning := range measured.ListWarnings() {
+			fmt.Fprintf(warnings, "Warning: %s.\n", warning)
+		}
+	}
+	return measured, err
+}
+
 // setReportAction makes command print one row per group, as JSON or with printTable.
-func setReportAction[T any](command *cobra.Command, listRows func(*profiles.Estimate) []T, printTable func(io.Writer, []T) error) *cobra.Command {
+func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRows func(*profiles.Estimate) []T, printTable func(io.Writer, []T) error) *cobra.Command {
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
-	setBackupAction(command, "load profiles", func(backup *control.Backup) error {
-		m, err := operator.NewProfiles(backup)
+	var connection *operatorConnection
+	connection = setBackupAction(command, "load profiles", func(backup *control.Backup) error {
+		m, err := loadProfiles(backup, command.ErrOrStderr())
 		if err != nil {
 			return err
+		}
+		if publishesPlots && !command.Flags().Changed("backup") {
+			publish := connection.withClient(func(ctx context.Context, client *operator.Client, _ *cobra.Command, _ []string) error {
+				return client.PublishMissingPlots(ctx, m)
+			})
+			if err := publish(command, nil); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: the dashboard's plots are not updated: %v\n", err)
+			}
 		}
 		if *isJSON {
 			return program.PrintJSON(command.OutOrStdout(), profileReport[T]{
@@ -52,11 +73,11 @@ func newGroupsCommand() *cobra.Command {
 		Use:   "groups",
 		Short: "Describe each group's size, daily shape and response to weather",
 		Long: `Describe the mean home of each group that "operator measure" has released. The figures are noised,
-and say nothing about which homes are in a group.`,
+and say nothing about which homes are in a group. On a cluster, it also draws missing plots on the dashboard.`,
 		Example: `  blindcohort groups --cluster cluster
   blindcohort groups --backup models.backup --json`,
 		Args: cobra.NoArgs,
-	}, (*profiles.Estimate).DescribeGroups, printGroups)
+	}, true, (*profiles.Estimate).DescribeGroups, printGroups)
 }
 
 func printGroups(output io.Writer, groups []profiles.Description) error {
@@ -66,14 +87,18 @@ func printGroups(output io.Writer, groups []profiles.Description) error {
 		}
 		return fmt.Sprintf("%+.2f", *kWh)
 	}
-	table := newTable(output, "GROUP\tHOMES\tKWH/DAY\tHOURS 0 TO 23\tPEAK\tNOISE\tCOLDER\tWARMER\tSUNSHINE\tSUNDAY")
+	table := newTable(output, "GROUP\tHOMES\tDAYS\tKWH/DAY\tHOURS 0 TO 23\tPEAK\tNOISE\tCOLDER\tWARMER\tSUNSHINE\tSUNDAY")
 	for _, g := range groups {
 		peakKW := slices.Max(g.Shape[:])
-		fmt.Fprintf(table, "%d\t%d\t%.1f\t%s\t%.2f kW at %02d:00\t± %.2f kW\t%s\t%s\t%s\t%s\n", g.Group, g.HomeCount, g.DailyKWh, formatSparkline(g.Shape[:]),
+		fmt.Fprintf(table, "%d\t%d\t%d\t%.1f\t%s\t%.2f kW at %02d:00\t± %.2f kW\t%s\t%s\t%s\t%s\n", g.Group, g.HomeCount, g.DayCount, g.DailyKWh, formatSparkline(g.Shape[:]),
 			peakKW, slices.Index(g.Shape[:], peakKW), g.NoiseSD, formatResponse(g.Heating), formatResponse(g.Cooling), formatResponse(g.Sunshine), formatResponse(g.Sunday))
 	}
 	err := table.Flush()
-	fmt.Fprintln(output, "\nNOISE is one standard deviation of the privacy noise on each hour. Differences below twice that may be noise.\n"+
+	fmt.Fprintln(output, "\nA group's figures are those of the DAYS on which most of its homes have readings:")
+	for _, g := range groups {
+		fmt.Fprintf(output, "  group %d: %s\n", g.Group, g.Periods)
+	}
+	fmt.Fprintln(output, "NOISE is one standard deviation of the privacy noise on each hour. Differences below twice that may be noise.\n"+
 		"The last four columns are changes of one home's kWh per day: per °C colder below 15 °C, per °C warmer above 18 °C,\n"+
 		"per kWh/m² of sunshine, and on a Sunday. A minus sign among the hours marks net export.")
 	return err
@@ -100,7 +125,7 @@ func newQualityCommand() *cobra.Command {
 "operator measure" has released it. Meters also fine-tune their forecasts, which this leaves out.`, profiles.QualityDayCount),
 		Example: `  blindcohort quality --cluster cluster`,
 		Args:    cobra.NoArgs,
-	}, (*profiles.Estimate).ListQualities, printQualities)
+	}, false, (*profiles.Estimate).ListQualities, printQualities)
 }
 
 func printQualities(output io.Writer, qualities []profiles.Quality) error {

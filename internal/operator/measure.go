@@ -10,17 +10,23 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/learning/measurement"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/server/overview"
 )
 
-// minWeatherFraction of the measured days must have weather, if any is published. Homes upload once a year, so a measurement
-// on a part of the period cannot be repeated.
-const minWeatherFraction = 0.9
+// MeasureOptions holds the operator's choices. A zero field takes its value from this year's measurement, or else its default.
+type MeasureOptions struct {
+	LastDay                         weather.Date
+	DayCount, HomeCount, RoundCount int
+	MeanLoadKW                      float64
+	// AllowsUntrained permits a measurement although no round has trained the models that define the groups.
+	AllowsUntrained bool
+}
 
-// StartMeasurement starts a measurement of the load profiles, or continues this year's. A zero LastDay or HomeCount is derived
-// from the cluster.
-func (c *Client) StartMeasurement(ctx context.Context, parameters profiles.Parameters, roundCount int) error {
+// StartMeasurement starts a measurement of the load profiles, or continues this year's. It returns the status that it started from.
+func (c *Client) StartMeasurement(ctx context.Context, options MeasureOptions) (*overview.Report, error) {
 	report, err := c.waitForReport(ctx, 1, func(report *overview.Report) error {
 		if len(report.QueuedChanges) > 0 && !report.IsMeasuring() {
 			return errors.New("queued changes must be published first, which happens when the open round ends")
@@ -28,44 +34,85 @@ func (c *Client) StartMeasurement(ctx context.Context, parameters profiles.Param
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if report.Policy == nil || report.Policy.ProfileYears == 0 {
-		return errors.New(control.NoProfileBudgetRemedy)
+		return nil, errors.New(control.NoProfileBudgetRemedy)
 	}
-	forecaster, err := models.ParseParameters(report.Policy.Recipe.Model)
+	backup, err := c.GetBackup(ctx)
 	if err != nil {
-		return fmt.Errorf("load profiles need the built-in forecaster: %w", err)
+		return nil, err
 	}
-	parameters.Holidays = forecaster.Holidays
-	parameters.HomeCount = cmp.Or(parameters.HomeCount, report.Policy.FleetSize)
-	if !report.IsMeasuring() {
-		if parameters.LastDay, err = chooseLastDay(parameters, report.Weather, weather.ConvertToDate(time.Now())); err != nil {
+	return report, c.CallCoordinator(ctx, func(coordinator control.Group) error {
+		publicData, err := coordinator.GetPublicData(ctx)
+		if err != nil {
 			return err
 		}
-	}
-	request := &control.MeasurementRequest{RoundCount: roundCount}
-	if request.Record, err = parameters.NewRecord(time.Now()); err != nil {
-		return err
-	}
-	return c.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.StartMeasurement(ctx, request) })
+		request, err := options.newRequest(report.Status, backup, publicData, time.Now())
+		if err != nil {
+			return protocol.Errorf(protocol.Conflict, "%v", err) // so that it is not retried
+		}
+		return coordinator.StartMeasurement(ctx, request)
+	})
 }
 
-// chooseLastDay returns the end of a period that the published weather covers. published may be nil.
-func chooseLastDay(p profiles.Parameters, published *control.WeatherStatus, today weather.Date) (weather.Date, error) {
-	if p.LastDay >= today {
-		return 0, fmt.Errorf("--last-day is %s, expected a day before today, %s", p.LastDay, today)
+// newRequest refuses a new measurement that cannot be right. The coordinator refuses other parameters for one that continues.
+func (o MeasureOptions) newRequest(status *control.Status, backup *control.Backup, publicData []byte, now time.Time) (*control.MeasurementRequest, error) {
+	forecaster, err := models.ParseParameters(status.Policy.Recipe.Model)
+	if err != nil {
+		return nil, fmt.Errorf("load profiles need the built-in forecaster: %w", err)
 	}
-	if published == nil {
-		return cmp.Or(p.LastDay, today-1), nil
+	series, err := weather.Decode(publicData)
+	if err != nil {
+		return nil, err
 	}
-	first, last := weather.ConvertToDate(published.FirstDate.UTC()), weather.ConvertToDate(published.LastDate.UTC())
-	p.LastDay = cmp.Or(p.LastDay, min(last, today-1))
-	coveredCount := max(int(min(last, p.LastDay)-max(first, p.GetFirstDay()))+1-published.MissingDayCount, 0)
-	if coveredCount < max(profiles.MinDayCount, int(minWeatherFraction*float64(p.DayCount))) {
-		return 0, fmt.Errorf("the published weather has %d of the %d days from %s to %s, and each home can upload only once a year: "+
-			"publish the archived forecasts of those days with `blindcohort operator weather WEATHER_FILE`, or measure a shorter period with --day-count",
-			coveredCount, p.DayCount, p.GetFirstDay(), p.LastDay)
+	last, stored := new(measurement.Record), profiles.Parameters{}
+	if count := len(backup.Measurements); count > 0 && backup.Measurements[count-1].IsCurrent(now, status.Policy.BudgetEpoch) {
+		last = &backup.Measurements[count-1]
+		if stored, err = profiles.ParseParameters(last); err != nil {
+			return nil, err
+		}
 	}
-	return p.LastDay, nil
+	continues := last.HasResults() || last.StartUnix != 0 && status.IsMeasurementRound && status.Phase != protocol.PhaseIdle.String()
+	if !continues && hasDefaultLastDay(last, stored) {
+		stored.LastDay = 0
+	}
+	today := weather.ConvertToDate(now)
+	parameters := profiles.Parameters{
+		LastDay:    cmp.Or(o.LastDay, stored.LastDay, profiles.ChooseLastDay(series, today)),
+		DayCount:   cmp.Or(o.DayCount, stored.DayCount, profiles.DefaultDayCount),
+		Holidays:   forecaster.Holidays,
+		MeanLoadKW: cmp.Or(o.MeanLoadKW, stored.MeanLoadKW, profiles.DefaultMeanLoadKW),
+		HomeCount:  cmp.Or(o.HomeCount, stored.HomeCount, status.Policy.FleetSize),
+	}
+	request := &control.MeasurementRequest{RoundCount: cmp.Or(o.RoundCount, last.Progress.RoundLimit, countPlannedRounds(status), profiles.DefaultRoundCount)}
+	if request.Record, err = parameters.NewRecord(now); err != nil {
+		return nil, err
+	}
+	switch {
+	case continues && parameters.LastDay == stored.LastDay && parameters.DayCount == stored.DayCount && parameters.MeanLoadKW == stored.MeanLoadKW:
+		request.Record.IsVersion1, request.Record.ValueCount, request.Record.Parameters = last.IsVersion1, last.ValueCount, last.Parameters
+	case continues:
+	default:
+		if err := parameters.CheckPeriod(series, today); err != nil {
+			return nil, err
+		}
+		if status.Policy.Recipe.SlotCount > 1 && backup.Optimizer.CountTrainedSteps() == 0 && len(backup.Ancestors) == 0 && !o.AllowsUntrained && last.StartUnix == 0 {
+			return nil, errors.New("no round has trained the groups yet, and each home can upload only once a year: train them first, or pass --allow-untrained")
+		}
+	}
+	return request, nil
+}
+
+// hasDefaultLastDay reports whether the operator left the end of the period to the start of record.
+func hasDefaultLastDay(record *measurement.Record, parameters profiles.Parameters) bool {
+	series, err := weather.Decode(record.PublicData)
+	return err == nil && parameters.LastDay == profiles.ChooseLastDay(series, weather.ConvertToDate(time.Unix(record.StartUnix, 0)))
+}
+
+func countPlannedRounds(status *control.Status) int {
+	if status.Measurement == nil {
+		return 0
+	}
+	return status.Measurement.PlannedRoundCount
 }

@@ -8,17 +8,21 @@ import (
 	"blindcohort/internal/forecasting/profiles"
 	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/overview"
 )
 
 // Profiles is the latest measurement of a backup that has results.
 type Profiles struct {
 	*profiles.Estimate
 	Record *measurement.Record
+	// HasEarlierGroups means that the backup's models have changed since the measurement.
+	HasEarlierGroups bool
 }
 
 // NewProfiles returns an error if backup has no results.
 func NewProfiles(backup *control.Backup) (p Profiles, err error) {
 	if p.Record, err = measurement.FindLatest(backup.Measurements); err == nil {
+		p.HasEarlierGroups = !control.HasGroups(p.Record, &backup.Optimizer)
 		p.Estimate, err = profiles.NewEstimate(p.Record)
 	}
 	return p, err
@@ -31,15 +35,46 @@ func (p Profiles) DescribeSource() string {
 		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount)
 }
 
+// ListWarnings returns what a reader of the profiles must know.
+func (p Profiles) ListWarnings() (warnings []string) {
+	if p.HasEarlierGroups {
+		warnings = append(warnings, "the models have changed since the measurement, so its groups may differ from the current slots")
+	}
+	if p.Record.IsVersion1 {
+		warnings = append(warnings, "an earlier release started this measurement, and counted a home's days without readings as days without load")
+	}
+	return warnings
+}
+
 // PublishPlots shows the groups' daily shapes on the dashboard.
 func (c *Client) PublishPlots(ctx context.Context, p Profiles) error {
-	plots := &control.Plots{StartUnix: p.Record.StartUnix, RoundCount: len(p.Record.Rounds), Caption: p.DescribeSource()}
+	return c.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetPlots(ctx, p.newPlots()) })
+}
+
+// PublishMissingPlots is [Client.PublishPlots] if the dashboard lacks the plots of the latest results.
+func (c *Client) PublishMissingPlots(ctx context.Context, p Profiles) error {
+	report, err := c.waitForReport(ctx, 2, func(*overview.Report) error { return nil }) // a shorter history has no plots
+	if err != nil || !report.LacksPlots() {
+		return err
+	}
+	return c.PublishPlots(ctx, p)
+}
+
+func (p Profiles) newPlots() *control.Plots {
+	const marginSigmas = 1.96
+	plots := &control.Plots{
+		StartUnix: p.Record.StartUnix, RoundCount: len(p.Record.Rounds),
+		Caption: p.DescribeSource() + " Each line is a mean over the days on which most of its homes have readings. Bars hold 95% of the privacy noise.",
+	}
 	groups := p.DescribeGroups()
-	addPlot := func(title string, getShape func(*profiles.Description) *profiles.HourlyLoad) {
-		plot := control.Plot{Title: title, Unit: "kW per home", AxisLabel: "hour"}
+	addPlot := func(title, days string, getShape func(*profiles.Description) (shape *profiles.HourlyLoad, noiseSD float64)) {
+		plot := control.Plot{Title: title, Unit: "kW per home" + days, AxisLabel: "hour, in the homes' local time"}
 		for _, group := range groups {
-			line := control.PlotLine{SlotIndex: group.Group, Label: fmt.Sprintf("Slot %d, %d homes", group.Group, group.HomeCount)}
-			for _, kWh := range getShape(&group) {
+			shape, noiseSD := getShape(&group)
+			line := control.PlotLine{
+				SlotIndex: group.Group, Label: fmt.Sprintf("Slot %d, %d homes, %d days", group.Group, group.HomeCount, group.DayCount), Margin: float32(marginSigmas * noiseSD),
+			}
+			for _, kWh := range shape {
 				line.Values = append(line.Values, float32(kWh))
 			}
 			plot.Lines = append(plot.Lines, line)
@@ -47,10 +82,10 @@ func (c *Client) PublishPlots(ctx context.Context, p Profiles) error {
 		plots.Plots = append(plots.Plots, plot)
 	}
 	if p.UsesWeather() {
-		addPlot("Demand on cold days", func(group *profiles.Description) *profiles.HourlyLoad { return group.ColdShape })
-		addPlot("Demand on warm days", func(group *profiles.Description) *profiles.HourlyLoad { return group.WarmShape })
+		addPlot("Demand on cold days", ", on the coldest quarter of the days", func(d *profiles.Description) (*profiles.HourlyLoad, float64) { return d.ColdShape, d.ColdNoiseSD })
+		addPlot("Demand on warm days", ", on the warmest quarter of the days", func(d *profiles.Description) (*profiles.HourlyLoad, float64) { return d.WarmShape, d.WarmNoiseSD })
 	} else {
-		addPlot("Demand on a mean day", func(group *profiles.Description) *profiles.HourlyLoad { return group.Shape })
+		addPlot("Demand on a mean day", "", func(d *profiles.Description) (*profiles.HourlyLoad, float64) { return d.Shape, d.NoiseSD })
 	}
-	return c.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.SetPlots(ctx, plots) })
+	return plots
 }

@@ -2,6 +2,7 @@ package simulate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -76,9 +77,13 @@ func (s *simulation) scoreDemand(ctx context.Context) error {
 		return err
 	}
 	var errorSum, loadSum float64
+	refusedCount := 0
 	for dayIndex := range homes.LaterDayCount {
 		demands, err := estimate.ForecastDemand(s.homes.GetTestWeather(), nil, estimate.LastDay+1+weather.Date(dayIndex))
-		if err != nil {
+		if errors.Is(err, profiles.ErrNotMeasured) && refusedCount < homes.LaterDayCount-1 {
+			refusedCount++
+			continue
+		} else if err != nil {
 			return err
 		}
 		for hour, kWh := range actual[dayIndex*readings.HoursPerDay:][:readings.HoursPerDay] {
@@ -88,6 +93,9 @@ func (s *simulation) scoreDemand(ctx context.Context) error {
 			}
 			errorSum, loadSum = errorSum+math.Abs(expected-kWh), loadSum+math.Abs(kWh)
 		}
+	}
+	if refusedCount > 0 {
+		s.report.AddWarning("the demand's error omits %d days whose season or temperature the load profiles do not cover", refusedCount)
 	}
 	s.report.DemandErrorPercent, s.report.Groups = new(100*errorSum/loadSum), estimate.DescribeGroups()
 	s.Logf("the fleet's demand has an hourly error of %.1f%%", *s.report.DemandErrorPercent)

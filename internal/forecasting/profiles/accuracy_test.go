@@ -44,6 +44,7 @@ func (s *survey) runRounds(t *testing.T, seed uint64) *Estimate {
 	requireNoError(t, err)
 	record.PublicData = s.series.Encode()
 	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, ValueCount)
+	gapRandom := rand.New(rand.NewPCG(seed, 2)) // the noise on the coefficients does not depend on the number of segments
 	for roundIndex, rosterSize := range rosterSizes {
 		f, err := newFitter(&record)
 		requireNoError(t, err)
@@ -65,8 +66,12 @@ func (s *survey) runRounds(t *testing.T, seed uint64) *Estimate {
 				slot.Size = 0
 				continue
 			}
-			for _, sum := range sums[slotIndex] {
-				slot.Mean = append(slot.Mean, float32((sum+noiseSigma*random.NormFloat64())/slot.Size))
+			for column, sum := range sums[slotIndex] {
+				source := random
+				if column >= gapOffset {
+					source = gapRandom
+				}
+				slot.Mean = append(slot.Mean, float32((sum+noiseSigma*source.NormFloat64())/slot.Size))
 			}
 		}
 		record.Rounds = append(record.Rounds, round)
@@ -237,4 +242,47 @@ func computeMeanReading(homes []readings.Hourly, date weather.Date, hour int) fl
 		}
 	}
 	return sum / count
+}
+
+// The mean of the measured days is compared with the true load. Each four weeks of the next year are compared with the forecast
+// from complete histories, which has the error of the regression alone.
+func TestShortHistoriesGiveTheDemandOfASyntheticFleet(t *testing.T) {
+	t.Parallel()
+	const homeCount, windowDayCount = 120, 28
+	for _, startDayOfYear := range []int{1, 90, 180, 270} {
+		f := newSeasonFixture(t, startDayOfYear)
+		var homes []*readings.Hourly
+		for id := range uint32(homeCount) {
+			homes = append(homes, f.fleet.Generate(synthetic.Home{MeterID: id, Profile: f.fleet.DrawProfile(id)}, 0, DefaultDayCount))
+		}
+		complete := f.addMeanRound(homes...)
+		for _, historyDayCounts := range [][]int{{90}, {365, 365, 365, 60}} {
+			var shortened []*readings.Hourly
+			for index, home := range homes {
+				shortened = append(shortened, removeDays(home, 0, DefaultDayCount-historyDayCounts[index%len(historyDayCounts)]))
+			}
+			f.record.Rounds = nil
+			estimate := f.addMeanRound(shortened...)
+			group, trueKWh := estimate.DescribeGroups()[0], 0.0
+			for _, home := range homes {
+				trueKWh += sumDays(home, DefaultDayCount-group.DayCount, DefaultDayCount) / homeCount / float64(group.DayCount)
+			}
+			expectNear(t, "the ratio to the true daily load", group.DailyKWh/trueKWh, 1, 0.02)
+			var actual, expected [DefaultDayCount / windowDayCount]float64
+			for index := range len(actual) * windowDayCount {
+				date := estimate.LastDay + 1 + weather.Date(index)
+				if demands, err := estimate.ForecastDemand(f.fleet.GetWeather(), nil, date); err == nil {
+					completeDemands, err := complete.ForecastDemand(f.fleet.GetWeather(), nil, date)
+					requireNoError(t, err)
+					actual[index/windowDayCount] += demands[0].Expected.ComputeSum()
+					expected[index/windowDayCount] += completeDemands[0].Expected.ComputeSum()
+				}
+			}
+			for window, kWh := range actual {
+				if window == 0 || expected[window] > 0 {
+					expectNear(t, "the ratio to the forecast from complete histories", kWh/expected[window], 1, 0.05)
+				}
+			}
+		}
+	}
 }

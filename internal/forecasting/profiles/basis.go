@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	hourCount        = 24
-	regressorCount   = 12
-	coefficientCount = hourCount * regressorCount
+	hourCount                     = 24
+	regressorCount                = 12
+	coefficientCount              = hourCount * regressorCount
+	heatingIndex, irradianceIndex = 1, 5
+	// seasonIndex is that of the first annual harmonic. They are the last regressors, so they hold only what the weather does not explain.
+	seasonIndex = 8
 
 	// The daily mean temperatures, in °C, below or above which demand may change its slope.
 	heatingCelsius, frostCelsius, coolingCelsius = 15, 5, 18
@@ -53,19 +56,31 @@ func (c *conditions) hasIrradiance() bool { return slices.Max(c.Irradiance[:]) >
 // basis turns a day's conditions into regressors that are orthonormal, for each hour, in the mean over the measured days.
 // The L2 norm of a profile's coefficients is then that of its load, so clipping and noise treat all regressors alike.
 type basis struct {
-	days                   []conditions // those of the measured period that have weather, or all if none has
+	days                   []conditions        // see [Parameters.listDays]
+	regressors             [][hourCount]vector // of days
 	hasWeather, hasSeasons bool
 	factors                [hourCount]matrix
 	lowest, highest        [hourCount]vector
 }
 
-func newBasis(p Parameters, series *weather.Series) (*basis, error) {
-	b := &basis{hasWeather: series.GetCoverage().DayCount > 0}
-	for date := p.GetFirstDay(); date <= p.LastDay && len(b.days) < p.DayCount; date++ {
-		if day, isFound := findConditions(series, p.Holidays, date); isFound || !b.hasWeather {
-			b.days = append(b.days, day)
+// listDays returns the days of the period that have weather, or all if series has none. If any of them has a known irradiance,
+// it omits the others, unless keepsUnknownIrradiance is set. A record of version 1 counts those as dark.
+func (p Parameters) listDays(series *weather.Series, keepsUnknownIrradiance bool) (days []conditions) {
+	hasWeather := series.GetCoverage().DayCount > 0
+	for index := range p.DayCount {
+		if day, isFound := findConditions(series, p.Holidays, p.GetFirstDay()+weather.Date(index)); isFound || !hasWeather {
+			days = append(days, day)
 		}
 	}
+	lacksIrradiance := func(day conditions) bool { return !series.HasIrradiance(day.date) }
+	if complete := slices.DeleteFunc(slices.Clone(days), lacksIrradiance); len(complete) > 0 && !keepsUnknownIrradiance {
+		return complete
+	}
+	return days
+}
+
+func newBasis(p Parameters, series *weather.Series, isVersion1 bool) (*basis, error) {
+	b := &basis{days: p.listDays(series, isVersion1), hasWeather: series.GetCoverage().DayCount > 0}
 	if len(b.days) < MinDayCount {
 		return nil, fmt.Errorf("the weather has %d of the days from %s to %s, expected at least %d", len(b.days), p.GetFirstDay(), p.LastDay, MinDayCount)
 	}
@@ -82,18 +97,21 @@ func newBasis(p Parameters, series *weather.Series) (*basis, error) {
 		}
 	}
 	for hour := range b.factors {
-		b.factors[hour].factorize(degeneratePenalty)
+		b.factors[hour].factorize(new(newConstantVector(degeneratePenalty)))
+	}
+	b.regressors = make([][hourCount]vector, len(b.days))
+	for index := range b.days {
+		b.regressors[index] = b.computeRegressors(&b.days[index])
 	}
 	return b, nil
 }
 
 // listTerms returns each hour's regressors before the orthonormalization.
 func (b *basis) listTerms(day *conditions) (terms [hourCount]vector) {
-	const irradianceIndex = 5
 	scaleDegrees := func(degrees float32) float64 { return max(0, float64(degrees)) / 10 }
 	common := vector{1}
 	if b.hasWeather {
-		common[1], common[2] = scaleDegrees(heatingCelsius-day.TemperatureC), scaleDegrees(heatingCelsius-day.previousTemperatureC)
+		common[heatingIndex], common[2] = scaleDegrees(heatingCelsius-day.TemperatureC), scaleDegrees(heatingCelsius-day.previousTemperatureC)
 		common[3], common[4] = scaleDegrees(frostCelsius-day.TemperatureC), scaleDegrees(day.TemperatureC-coolingCelsius)
 	}
 	switch day.weekday {
@@ -105,8 +123,8 @@ func (b *basis) listTerms(day *conditions) (terms [hourCount]vector) {
 	}
 	if b.hasSeasons {
 		phase := 2 * math.Pi * float64(day.date.GetMidnight().YearDay()) / 365.25
-		common[8], common[9] = math.Sincos(phase)
-		common[10], common[11] = math.Sincos(2 * phase)
+		common[seasonIndex], common[seasonIndex+1] = math.Sincos(phase)
+		common[seasonIndex+2], common[seasonIndex+3] = math.Sincos(2 * phase)
 	}
 	for hour := range terms {
 		terms[hour] = common

@@ -1,13 +1,26 @@
 package profiles
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/weather"
 )
+
+const (
+	yearDayCount = 365
+	// maxSeasonDistance is the most days by which the season of a forecast may differ from that of a measured day.
+	maxSeasonDistance = 7
+	// maxClampedCelsius is the most by which a forecast's temperature may exceed the range that [maxExtrapolation] permits.
+	maxClampedCelsius = 3
+)
+
+// ErrNotMeasured means that a day is too unlike the measured ones for a forecast.
+var ErrNotMeasured = errors.New("the load profiles do not cover the day")
 
 // HourlyLoad holds kWh by local clock hour.
 type HourlyLoad [hourCount]float64
@@ -33,10 +46,8 @@ type Demand struct {
 // UsesWeather reports whether the profiles depend on the weather, and not only on the calendar.
 func (e *Estimate) UsesWeather() bool { return e.basis.hasWeather }
 
-// HasAllSeasons reports whether the measured days span a year.
-func (e *Estimate) HasAllSeasons() bool { return e.basis.hasSeasons }
-
 // ForecastDemand returns the demand of each released group on date. series may be nil unless [Estimate.UsesWeather].
+// The error is [ErrNotMeasured] if a group has not been measured in the season or at the temperature of date.
 func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holidays, date weather.Date) ([]Demand, error) {
 	day, isFound := findConditions(series, holidays, date)
 	switch {
@@ -49,10 +60,14 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 	regressors := e.basis.computeRegressors(&day)
 	for slotIndex, homeCount := range e.listReleasedGroups {
 		g := &e.groups[slotIndex]
+		gap, err := e.basis.checkCoverage(&g.gaps, &day)
+		if err != nil {
+			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
+		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
-			variance := g.computeNoiseVariance(hour, &regressors[hour]) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			variance := g.computeNoiseVariance(hour, &regressors[hour])/((1-gap)*(1-gap)) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
 		demands = append(demands, demand)
@@ -60,13 +75,55 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 	return demands, nil
 }
 
+// measureSeasonDistance returns the days between two dates, apart from whole years.
+func measureSeasonDistance(a, b weather.Date) weather.Date {
+	distance := max(a-b, b-a) % yearDayCount
+	return min(distance, yearDayCount-distance)
+}
+
+// checkCoverage returns the gap of the measured day whose season is nearest to that of day, or an error if the measured days
+// lack its season or its temperature.
+func (b *basis) checkCoverage(groupGaps *gaps, day *conditions) (gap float64, err error) {
+	minDistance, coldestC, warmestC := weather.Date(yearDayCount), float32(heatingCelsius), float32(coolingCelsius)
+	for index := range b.days {
+		measured, measuredGap := &b.days[index], groupGaps[b.findSegment(index)]
+		if measuredGap > maxGap {
+			continue
+		}
+		if distance := measureSeasonDistance(day.date, measured.date); distance < minDistance {
+			minDistance, gap = distance, measuredGap
+		}
+		coldestC, warmestC = min(coldestC, measured.TemperatureC), max(warmestC, measured.TemperatureC)
+	}
+	if minDistance > maxSeasonDistance {
+		return 0, fmt.Errorf("most homes have no readings within %d days of that season; the measured days are %s",
+			maxSeasonDistance, formatPeriods(b.listMeasuredDays(groupGaps)))
+	}
+	lowestC := coldestC - maxExtrapolation*(heatingCelsius-coldestC) - maxClampedCelsius
+	highestC := warmestC + maxExtrapolation*(warmestC-coolingCelsius) + maxClampedCelsius
+	if b.hasWeather && (day.TemperatureC < lowestC || day.TemperatureC > highestC) {
+		return 0, fmt.Errorf("the measured days permit a mean temperature from %.1f to %.1f °C, and the day has %.1f °C", lowestC, highestC, day.TemperatureC)
+	}
+	return gap, nil
+}
+
+// formatPeriods lists the ranges of days, which are in ascending order. It ignores gaps of up to maxSeasonDistance days.
+func formatPeriods(days []conditions) string {
+	var periods []string
+	for first, index := 0, 0; index < len(days); index++ {
+		if index == len(days)-1 || days[index+1].date-days[index].date > maxSeasonDistance {
+			periods, first = append(periods, fmt.Sprintf("%s to %s", days[first].date, days[index].date)), index+1
+		}
+	}
+	return strings.Join(periods, " and ")
+}
+
 // needsIrradiance reports whether all measured days within two weeks of the season of date had irradiance, which those of
 // a polar night have not. Without such days, the whole period decides.
 func (b *basis) needsIrradiance(date weather.Date) bool {
-	const yearDayCount, maxDistance = 365, 14
+	const maxDistance = 14
 	isDarkInSeason := func(day conditions) bool {
-		distance := max(date-day.date, day.date-date) % yearDayCount
-		return min(distance, yearDayCount-distance) <= maxDistance && !day.hasIrradiance()
+		return measureSeasonDistance(date, day.date) <= maxDistance && !day.hasIrradiance()
 	}
 	return slices.ContainsFunc(b.days, func(day conditions) bool { return day.hasIrradiance() }) && !slices.ContainsFunc(b.days, isDarkInSeason)
 }

@@ -10,11 +10,14 @@ import (
 // minResponseDayCount is the fewest measured days from which a response to the weather is reported.
 const minResponseDayCount = 10
 
-// Description summarizes the mean home of one group over the measured days.
+// Description summarizes the mean home of one group over the measured days, which are those on which most of its homes have readings.
 type Description struct {
-	Group     int     `json:"group"`
-	HomeCount int     `json:"home_count"`
-	DailyKWh  float64 `json:"daily_kwh"`
+	Group     int `json:"group"`
+	HomeCount int `json:"home_count"`
+	// DayCount is the number of those days, and Periods lists their ranges.
+	DayCount int     `json:"measured_day_count"`
+	Periods  string  `json:"measured_periods"`
+	DailyKWh float64 `json:"daily_kwh"`
 	// Shape is the mean of all days. ColdShape and WarmShape are those of the coldest and the warmest quarter of them,
 	// and nil without weather.
 	Shape     *HourlyLoad `json:"hourly_kwh"`
@@ -22,6 +25,8 @@ type Description struct {
 	WarmShape *HourlyLoad `json:"warm_hourly_kwh"`
 	// NoiseSD is the standard deviation that the noise on the coefficients gives a typical hour of Shape before shrinkage.
 	NoiseSD float64 `json:"hourly_noise_sd_kwh"`
+	// ColdNoiseSD and WarmNoiseSD are those of ColdShape and WarmShape.
+	ColdNoiseSD, WarmNoiseSD float64 `json:"-"`
 
 	// The responses are changes of a day's kWh. Each is nil if too few measured days show it.
 
@@ -36,42 +41,55 @@ type Description struct {
 
 // DescribeGroups returns a description of each released group.
 func (e *Estimate) DescribeGroups() (descriptions []Description) {
-	days := slices.SortedStableFunc(slices.Values(e.basis.days), func(a, b conditions) int { return cmp.Compare(a.TemperatureC, b.TemperatureC) })
 	for slotIndex, homeCount := range e.listReleasedGroups {
-		profile := &e.groups[slotIndex].profile
-		d := Description{Group: slotIndex, HomeCount: int(math.Round(homeCount)), Shape: e.basis.computeMeanLoad(profile, days)}
-		var variance float64
-		for hour := range hourCount { // The basis is orthonormal and starts with the constant, so the other regressors have a mean of 0.
-			variance += e.groups[slotIndex].computeNoiseVariance(hour, &vector{1}) / hourCount
-		}
-		d.NoiseSD = math.Sqrt(variance)
-		d.DailyKWh, d.Sunday = d.Shape.ComputeSum(), e.basis.computeResponse(profile, changeToSunday)
+		profile, days := &e.groups[slotIndex].profile, e.basis.listMeasuredDays(&e.groups[slotIndex].gaps)
+		d := Description{Group: slotIndex, HomeCount: int(math.Round(homeCount)), DayCount: len(days), Periods: formatPeriods(days), Shape: e.basis.computeMeanLoad(profile, days)}
+		slices.SortStableFunc(days, func(a, b conditions) int { return cmp.Compare(a.TemperatureC, b.TemperatureC) })
+		d.NoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], days)
+		d.DailyKWh, d.Sunday = d.Shape.ComputeSum(), e.basis.computeResponse(profile, days, changeToSunday)
 		if e.basis.hasWeather {
-			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, days[:len(days)/4]), e.basis.computeMeanLoad(profile, days[len(days)-len(days)/4:])
-			d.Heating, d.Cooling = e.basis.computeResponse(profile, lowerTemperature), e.basis.computeResponse(profile, raiseTemperature)
-			d.Sunshine = e.basis.computeResponse(profile, raiseIrradiance)
+			quarter := (len(days) + 3) / 4
+			coldDays, warmDays := days[:quarter], days[len(days)-quarter:]
+			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, coldDays), e.basis.computeMeanLoad(profile, warmDays)
+			d.ColdNoiseSD, d.WarmNoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], coldDays), e.computeMeanNoiseSD(&e.groups[slotIndex], warmDays)
+			d.Heating, d.Cooling = e.basis.computeResponse(profile, days, lowerTemperature), e.basis.computeResponse(profile, days, raiseTemperature)
+			d.Sunshine = e.basis.computeResponse(profile, days, raiseIrradiance)
 		}
 		descriptions = append(descriptions, d)
 	}
 	return descriptions
 }
 
+func (b *basis) computeMeanRegressors(days []conditions) (means coefficients) {
+	for index := range days {
+		means.addScaled(new(coefficients(b.computeRegressors(&days[index]))), 1/float64(len(days)))
+	}
+	return means
+}
+
 func (b *basis) computeMeanLoad(profile *coefficients, days []conditions) *HourlyLoad {
 	load := new(HourlyLoad)
-	for index := range days {
-		for hour, regressors := range b.computeRegressors(&days[index]) {
-			load[hour] += regressors.computeDot(&profile[hour]) / float64(len(days))
-		}
+	for hour, regressors := range b.computeMeanRegressors(days) {
+		load[hour] = regressors.computeDot(&profile[hour])
 	}
 	return load
 }
 
+// computeMeanNoiseSD returns the noise on a typical hour of the mean load of days.
+func (e *Estimate) computeMeanNoiseSD(g *group, days []conditions) float64 {
+	var variance float64
+	for hour, regressors := range e.basis.computeMeanRegressors(days) {
+		variance += g.computeNoiseVariance(hour, &regressors) / hourCount
+	}
+	return math.Sqrt(variance)
+}
+
 // computeResponse returns the change of a day's kWh per unit of change. That function edits a day and returns by how many
 // units, or 0 if it does not apply to the day.
-func (b *basis) computeResponse(profile *coefficients, change func(*conditions) float64) *float64 {
+func (b *basis) computeResponse(profile *coefficients, days []conditions, change func(*conditions) float64) *float64 {
 	var original, changed []conditions
 	var unitCount float64
-	for _, day := range b.days {
+	for _, day := range days {
 		edited := day
 		if count := change(&edited); count > 0 {
 			original, changed, unitCount = append(original, day), append(changed, edited), unitCount+count

@@ -29,6 +29,7 @@ type Estimate struct {
 type group struct {
 	profile  coefficients // after shrinkage
 	clipNorm float64      // for the next round
+	gaps     gaps
 
 	// The responses of these two are multiplied by responseScale.
 	scaledProfile, weightedSum coefficients
@@ -52,16 +53,18 @@ func NewEstimate(record *measurement.Record) (*Estimate, error) {
 		return nil, err
 	}
 	e := &Estimate{Parameters: parameters}
-	if e.basis, err = newBasis(parameters, series); err != nil {
+	if e.basis, err = newBasis(parameters, series, record.IsVersion1); err != nil {
 		return nil, err
 	}
-	for _, round := range record.Rounds {
+	for roundIndex, round := range record.Rounds {
 		for index, slot := range round.Slots {
 			if index == len(e.groups) {
 				e.groups = append(e.groups, *e.getGroup(index))
 			}
 			if len(slot.Mean) > 0 {
-				e.groups[index].addRound(&round, slot, e.computeFleetNorm())
+				roundGaps := estimateGaps(record.Rounds[roundIndex:][:1], index)
+				e.addRound(&e.groups[index], &round, slot, &roundGaps)
+				e.groups[index].gaps = estimateGaps(record.Rounds[:roundIndex+1], index)
 			}
 		}
 	}
@@ -78,7 +81,7 @@ func (e *Estimate) getGroup(slotIndex int) *group {
 }
 
 // addRound weights the round by the inverse of its noise variance.
-func (g *group) addRound(round *measurement.Round, slot measurement.Slot, fleetNorm float64) {
+func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement.Slot, roundGaps *gaps) {
 	kWhPerValue := g.clipNorm / math.Sqrt(profileShare)
 	meanSigma := round.NoiseSigma * kWhPerValue / slot.Size
 	weight := 1 / (meanSigma * meanSigma)
@@ -87,6 +90,9 @@ func (g *group) addRound(round *measurement.Round, slot measurement.Slot, fleetN
 		deviation[index/regressorCount][index%regressorCount] = kWhPerValue * float64(value)
 	}
 	deviation.scaleComponent(&g.scaledProfile, 1/sizeScale)
+	deviation.scaleResponses(1 / responseScale)
+	e.basis.correctForGaps(&deviation, roundGaps)
+	deviation.scaleResponses(responseScale)
 	g.weightedSum.addScaled(&g.scaledProfile, weight)
 	g.weightedSum.addScaled(&deviation, weight)
 	if g.precision > 0 {
@@ -99,7 +105,7 @@ func (g *group) addRound(round *measurement.Round, slot measurement.Slot, fleetN
 	g.profile.scaleResponses(1 / responseScale)
 	// A large group has little noise, and so can afford a clip norm with less bias.
 	clipFactor := min(max(math.Sqrt(slot.Size/round.NoiseSigma)/10, minClipFactor), maxClipFactor)
-	g.clipNorm = clipFactor * max(pooled.computeNorm(), minNormFraction*fleetNorm)
+	g.clipNorm = clipFactor * max(pooled.computeNorm(), minNormFraction*e.computeFleetNorm())
 
 	g.sizeSum += slot.Size
 	g.receiptSum += float64(round.ReceiptCount)

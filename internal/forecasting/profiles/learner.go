@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/forecast"
@@ -16,11 +17,11 @@ import (
 	"blindcohort/learner"
 )
 
-// ridgePenalty pulls a home toward its group's profile in the seasons for which it has no readings.
-const ridgePenalty = 0.01
+// minHomeDayCount is the fewest readings that a home must have at each hour of the day.
+const minHomeDayCount = MinDayCount / 2
 
 // ErrNoReadings means that a home contributes nothing to a measurement.
-var ErrNoReadings = errors.New("the home has no readings in the measured period")
+var ErrNoReadings = errors.New("the home has too few readings in the measured period")
 
 // Learner implements [learner.Learner] for one home, in both kinds of round.
 type Learner struct {
@@ -40,19 +41,28 @@ func NewLearner(home *readings.Hourly, trainer learner.Learner) *Learner {
 // fitter is the public input of every home's regression.
 type fitter struct {
 	*Estimate
-	regressors [][hourCount]vector // by measured day
+	record *measurement.Record
 }
 
 func newFitter(record *measurement.Record) (*fitter, error) {
 	estimate, err := NewEstimate(record)
+	return &fitter{estimate, record}, err
+}
+
+// newSelectionInput returns the input from which the trainer selects the same slot in every round of the measurement.
+func (f *fitter) newSelectionInput(input learner.Input) (learner.Input, error) {
+	input.Spec.Kind, input.PublicData = learner.Training, f.record.PublicData
+	if f.record.IsVersion1 { // it has no step, and not all holidays
+		return input, nil
+	}
+	decoded, err := forecast.DecodeInput(input)
 	if err != nil {
-		return nil, err
+		return input, err
 	}
-	f := &fitter{estimate, make([][hourCount]vector, len(estimate.basis.days))}
-	for index := range f.regressors {
-		f.regressors[index] = estimate.basis.computeRegressors(&estimate.basis.days[index])
-	}
-	return f, nil
+	network := decoded.Models.Parameters
+	network.Holidays = f.Holidays
+	input.Step, input.Spec.Parameters = f.record.Step, network.DescribeModel().Parameters
+	return input, nil
 }
 
 // fitters saves the simulated meters of a process from deriving the same one.
@@ -76,8 +86,11 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 	if err != nil {
 		return learner.Update{}, err
 	}
-	input.Spec.Kind = learner.Training
-	trained, err := l.trainer.ComputeUpdate(ctx, input)
+	selectionInput, err := f.newSelectionInput(input)
+	if err != nil {
+		return learner.Update{}, err
+	}
+	trained, err := l.trainer.ComputeUpdate(ctx, selectionInput)
 	clear(trained.Values)
 	result := learner.Update{SlotIndex: trained.SlotIndex}
 	decoded, decodeErr := forecast.DecodeInput(input)
@@ -97,45 +110,55 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 	return result, nil
 }
 
-// encodeProfile writes the scaled and clipped deviation of home from its group's profile to the start of values.
+// encodeProfile writes the scaled and clipped deviation of home from its group's profile to the start of values, and its gaps
+// from gapOffset on. Together they have a squared norm of at most profileShare.
 func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotIndex int) error {
 	var (
-		group     = f.getGroup(slotIndex)
-		deviation coefficients
-		grams     [hourCount]matrix
-		isEmpty   = true
+		group, b              = f.getGroup(slotIndex), f.basis
+		deviation             coefficients
+		grams                 [hourCount]matrix
+		missingCounts         [hourCount]int
+		homeGaps, segmentSize gaps
 	)
 	defer func() { deviation, grams = coefficients{}, [hourCount]matrix{} }()
-	firstDate, weight := weather.ConvertToDate(home.Start), 1/float64(len(f.regressors))
-	for index := range f.regressors {
-		dayIndex := int(f.basis.days[index].date) - int(firstDate)
-		if dayIndex < 0 || dayIndex >= home.GetDayCount() {
-			continue
+	for hour := range grams { // The basis is orthonormal over all days, from which the missing ones are subtracted.
+		grams[hour] = newIdentityMatrix()
+	}
+	firstDate, weight := weather.ConvertToDate(home.Start), 1/float64(len(b.days))
+	for index := range b.days {
+		var day []float32
+		if dayIndex := int(b.days[index].date) - int(firstDate); dayIndex >= 0 && dayIndex < home.GetDayCount() {
+			day = home.GetDay(dayIndex)
 		}
-		for hour, kWh := range home.GetDay(dayIndex) {
-			if !features.IsPlausible(kWh) {
-				continue
+		segment := b.findSegment(index)
+		segmentSize[segment] += hourCount
+		for hour := range hourCount {
+			regressors := &b.regressors[index][hour]
+			if day != nil && features.IsPlausible(day[hour]) {
+				deviation[hour].addScaled(regressors, weight*(float64(day[hour])-regressors.computeDot(&group.profile[hour])))
+			} else {
+				grams[hour].addOuterProduct(regressors, -weight)
+				missingCounts[hour]++
+				homeGaps[segment]++
 			}
-			regressors := &f.regressors[index][hour]
-			residual := float64(kWh) - regressors.computeDot(&group.profile[hour])
-			grams[hour].addOuterProduct(regressors, weight)
-			for column, regressor := range regressors {
-				deviation[hour][column] += (1 + ridgePenalty) * weight * residual * regressor
-			}
-			isEmpty = false
 		}
 	}
-	if isEmpty {
-		return fmt.Errorf("%w, from %s to %s", ErrNoReadings, f.GetFirstDay(), f.LastDay)
+	if dayCount := len(b.days) - slices.Max(missingCounts[:]); dayCount < minHomeDayCount {
+		return fmt.Errorf("%w: %d days from %s to %s, expected at least %d at each hour", ErrNoReadings, dayCount, f.GetFirstDay(), f.LastDay, minHomeDayCount)
 	}
 	for hour := range grams {
-		grams[hour].factorize(ridgePenalty)
-		grams[hour].solveLower(&deviation[hour])
-		grams[hour].solveUpper(&deviation[hour])
+		grams[hour].factorize(computePenalties(weight * float64(missingCounts[hour])))
+		grams[hour].solve(&deviation[hour])
 	}
 	deviation.scaleResponses(responseScale)
 	deviation.scaleComponent(&group.scaledProfile, sizeScale)
-	factor := math.Sqrt(profileShare) / max(group.clipNorm, deviation.computeNorm())
+	remainingShare := profileShare
+	for segment, missingCount := range homeGaps {
+		value := gapAmplitude * missingCount / segmentSize[segment]
+		values[gapOffset+segment] = float32(value)
+		remainingShare -= value * value
+	}
+	factor := min(math.Sqrt(profileShare)/group.clipNorm, math.Sqrt(remainingShare)/deviation.computeNorm())
 	for hour := range deviation {
 		for column, value := range deviation[hour] {
 			values[hour*regressorCount+column] = float32(factor * value)

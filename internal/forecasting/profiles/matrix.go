@@ -8,6 +8,20 @@ type vector [regressorCount]float64
 // matrix is symmetric or lower triangular. Only its lower triangle is used.
 type matrix [regressorCount]vector
 
+func newConstantVector(value float64) (v vector) {
+	for index := range v {
+		v[index] = value
+	}
+	return v
+}
+
+func newIdentityMatrix() (m matrix) {
+	for index := range m {
+		m[index][index] = 1
+	}
+	return m
+}
+
 func (v *vector) computeDot(other *vector) (sum float64) {
 	for index := range v {
 		sum += v[index] * other[index]
@@ -30,8 +44,8 @@ func (m *matrix) addOuterProduct(v *vector, weight float64) {
 	}
 }
 
-// factorize replaces m by the Cholesky factor L of m + penalty*I.
-func (m *matrix) factorize(penalty float64) {
+// factorize replaces m by the Cholesky factor L of m plus the diagonal matrix of penalties.
+func (m *matrix) factorize(penalties *vector) {
 	for row := range m {
 		for column := range row + 1 {
 			sum := m[row][column]
@@ -39,12 +53,18 @@ func (m *matrix) factorize(penalty float64) {
 				sum -= m[row][index] * m[column][index]
 			}
 			if column == row {
-				m[row][row] = math.Sqrt(sum + penalty)
+				m[row][row] = math.Sqrt(sum + penalties[row])
 			} else {
 				m[row][column] = sum / m[column][column]
 			}
 		}
 	}
+}
+
+// solve replaces v by the solution x of L*transpose(L)*x = v.
+func (m *matrix) solve(v *vector) {
+	m.solveLower(v)
+	m.solveUpper(v)
 }
 
 // solveLower replaces v by the solution x of L*x = v.

@@ -10,6 +10,7 @@ package profiles
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	// ValueCount is the length of an upload: the coefficients by hour, then the quality metrics.
-	ValueCount = coefficientCount + metricCount
+	// ValueCount is the length of an upload: the coefficients by hour, the quality metrics, and then the [gaps].
+	ValueCount = gapOffset + segmentCount
+	gapOffset  = coefficientCount + metricCount
 
 	// DefaultDayCount covers all seasons. It is also the most days that homes fit.
 	DefaultDayCount = 365
@@ -31,7 +33,13 @@ const (
 	// DefaultRoundCount is the number of rounds after which the estimate hardly improves.
 	DefaultRoundCount = 4
 
-	parametersName = "load-profiles-1"
+	// storedDayCount is the number of days of readings that a meter keeps.
+	storedDayCount = 400
+	// maxLastDay is 9999-12-31.
+	maxLastDay = 2_932_896
+
+	// The uploads of a [measurement.Record.IsVersion1] end at gapOffset.
+	parametersName, version1ParametersName = "load-profiles-2", "load-profiles-1"
 )
 
 // Parameters is what the operator chooses for a measurement. All of it is public.
@@ -39,7 +47,7 @@ type Parameters struct {
 	// LastDay is the last of the DayCount days that homes fit.
 	LastDay  weather.Date `json:"last_day"`
 	DayCount int          `json:"day_count"`
-	// Holidays count as Sundays. [Parameters.NewRecord] keeps only those of the period.
+	// Holidays count as Sundays. [Parameters.NewRecord] keeps only those within 400 days of LastDay.
 	Holidays calendar.Holidays `json:"holidays,omitempty"`
 	// MeanLoadKW is the fleet's approximate mean load per home, which scales the first clip norm.
 	MeanLoadKW float64 `json:"mean_load_kw"`
@@ -55,12 +63,14 @@ type namedParameters struct {
 // Validate reports the first field that is out of range.
 func (p Parameters) Validate() error {
 	switch {
+	case p.LastDay < DefaultDayCount || p.LastDay > maxLastDay:
+		return fmt.Errorf("the last day is day %d since 1970, expected a date from 1971 to 9999", int32(p.LastDay))
 	case p.DayCount < MinDayCount || p.DayCount > DefaultDayCount:
 		return fmt.Errorf("the day count is %d, expected %d to %d", p.DayCount, MinDayCount, DefaultDayCount)
 	case !(p.MeanLoadKW >= 0.01 && p.MeanLoadKW <= 100):
 		return fmt.Errorf("the mean load is %v kW, expected 0.01 to 100", p.MeanLoadKW)
-	case p.HomeCount < 1:
-		return fmt.Errorf("the home count is %d, expected a positive number", p.HomeCount)
+	case p.HomeCount < 1 || p.HomeCount > math.MaxInt32:
+		return fmt.Errorf("the home count is %d, expected 1 to %d", p.HomeCount, math.MaxInt32)
 	}
 	return nil
 }
@@ -73,7 +83,9 @@ func (p Parameters) NewRecord(now time.Time) (measurement.Record, error) {
 	if err := p.Validate(); err != nil {
 		return measurement.Record{}, err
 	}
-	p.Holidays = slices.DeleteFunc(slices.Clone(p.Holidays), func(date weather.Date) bool { return date < p.GetFirstDay() || date > p.LastDay })
+	p.Holidays = slices.DeleteFunc(slices.Clone(p.Holidays), func(date weather.Date) bool {
+		return date < p.LastDay-storedDayCount || date > p.LastDay+storedDayCount
+	})
 	text, err := json.Marshal(namedParameters{parametersName, p})
 	return measurement.Record{StartUnix: now.Unix(), HomeCount: p.HomeCount, ValueCount: ValueCount, Parameters: string(text)}, err
 }
@@ -81,9 +93,13 @@ func (p Parameters) NewRecord(now time.Time) (measurement.Record, error) {
 // ParseParameters is the inverse of [Parameters.NewRecord].
 func ParseParameters(record *measurement.Record) (Parameters, error) {
 	var parsed namedParameters
-	if err := json.Unmarshal([]byte(record.Parameters), &parsed); err != nil || parsed.Name != parametersName || record.ValueCount != ValueCount {
+	name, valueCount := parametersName, ValueCount
+	if record.IsVersion1 {
+		name, valueCount = version1ParametersName, gapOffset
+	}
+	if err := json.Unmarshal([]byte(record.Parameters), &parsed); err != nil || parsed.Name != name || record.ValueCount != valueCount {
 		return Parameters{}, fmt.Errorf("the measurement has %d values and the parameters %.80q, expected %d values of %s",
-			record.ValueCount, record.Parameters, ValueCount, parametersName)
+			record.ValueCount, record.Parameters, valueCount, name)
 	}
 	parsed.HomeCount = record.HomeCount
 	return parsed.Parameters, parsed.Validate()

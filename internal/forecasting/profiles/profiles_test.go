@@ -30,14 +30,16 @@ type fixture struct {
 	t      *testing.T
 	fleet  *synthetic.Fleet
 	record measurement.Record
+	// parameterCount is the size of the task's model, or 0 for the default.
+	parameterCount int
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, fleet: synthetic.NewFleet(1, 1, 380)}
+	f := &fixture{t: t, fleet: synthetic.NewFleet(1, 1, 380), parameterCount: 1000}
 	var err error
 	f.record, err = Parameters{weather.ConvertToDate(f.fleet.GetDate(364)), DefaultDayCount, nil, DefaultMeanLoadKW, 1000}.NewRecord(time.Now())
 	requireNoError(t, err)
-	f.record.PublicData = f.fleet.GetWeather().Encode()
+	f.record.PublicData, f.record.Step = f.fleet.GetWeather().Encode(), 2
 	return f
 }
 
@@ -55,7 +57,7 @@ func (f *fixture) newHeatedHome(dayCount int) *readings.Hourly {
 }
 
 func (f *fixture) newInput() learner.Input {
-	r, err := models.NewRecipe(2, 1, 1000)
+	r, err := models.NewRecipe(2, 1, f.parameterCount)
 	requireNoError(f.t, err)
 	input, err := update.NewInput(r, &protocol.Bundle{Step: 2, Models: modelstest.EncodeUntrainedModels(r), PublicData: f.record.PublicData, Measurement: wire.Marshal(&f.record)})
 	requireNoError(f.t, err)
@@ -145,7 +147,7 @@ func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
 		for index := range slot.Mean {
 			slot.Mean[index] = float32(random.NormFloat64() * noiseSigma / slot.Size)
 		}
-		g.addRound(&measurement.Round{NoiseSigma: noiseSigma}, slot, first.computeFleetNorm())
+		first.addRound(&g, &measurement.Round{NoiseSigma: noiseSigma}, slot, new(gaps))
 		var noise coefficients
 		noise.addScaled(&g.weightedSum, 1/g.precision)
 		noise.addScaled(&first.groups[1].scaledProfile, -1)
@@ -165,7 +167,18 @@ func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
 		home := f.fleet.Generate(synthetic.Home{MeterID: 1}, 0, dayCount)
 		input, err := forecast.DecodeInput(f.newInput())
 		requireNoError(t, err)
-		expected, actual := forecast.Score(input.Models, home, input.Weather, dayCount-QualityDayCount, dayCount), f.addRound(home).ListQualities()[0]
+		var expected forecast.Errors
+		var excessKWh float64
+		for dayIndex := dayCount - QualityDayCount; dayIndex < dayCount; dayIndex++ {
+			day, err := forecast.NewForecaster(input.Models, home, input.Weather).Predict(dayIndex) // without the meter's own corrections
+			requireNoError(t, err)
+			expected.AddDay(&day, home.GetDay(dayIndex))
+			for hour, kWh := range home.GetDay(dayIndex) {
+				excessKWh += float64(day.Hours[hour].Expected - kWh)
+			}
+		}
+		actual := f.addRound(home).ListQualities()[0]
+		expectNear(t, "the bias", actual.Bias.Value, excessKWh/float64(expected.HourCount), 1e-4)
 		expectNear(t, "the error", actual.Error.Value, expected.ComputeMAE(), 1e-4)
 		expectNear(t, "the coverage", actual.Coverage.Value, expected.ComputeCoverage(), 1e-4)
 		expectNear(t, "the stale fraction", actual.StaleFraction.Value, expectedStaleness, 1e-4)
@@ -174,8 +187,8 @@ func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {
 
 func TestUploadStaysWithinItsNormWhateverTheReadings(t *testing.T) {
 	f := newFixture(t)
-	for _, kWh := range []float32{-100, 0, 100} {
-		home := f.newHeatedHome(365)
+	for kWh, dayCount := range map[float32]int{-100: 365, 0: 365, 100: 365, -99: 30, 99: 30} {
+		home := f.newHeatedHome(dayCount)
 		for index := range home.KWh {
 			home.KWh[index] = []float32{kWh, float32(math.NaN()), kWh, float32(math.Inf(1)), kWh}[index%5]
 		}
@@ -216,10 +229,15 @@ func TestNoiseIsNotAmplifiedByUnseenWeather(t *testing.T) {
 	f.record.PublicData = newWeather(16).Encode()
 	estimate, date := f.addRound(f.newHeatedHome(365)), weather.ConvertToDate(f.fleet.GetDate(370))
 	mild, mildErr := estimate.ForecastDemand(newWeather(16), nil, date)
-	hot, hotErr := estimate.ForecastDemand(newWeather(30), nil, date)
+	hot, hotErr := estimate.ForecastDemand(newWeather(21), nil, date)
 	requireNoError(t, errors.Join(mildErr, hotErr))
 	if hot[0] != mild[0] {
-		t.Errorf("the noise at 30 °C is %v, expected the %v of the only measured temperature", hot[0].NoiseSD[0], mild[0].NoiseSD[0])
+		t.Errorf("the noise at 21 °C is %v, expected the %v of the only measured temperature", hot[0].NoiseSD[0], mild[0].NoiseSD[0])
+	}
+	for _, temperatureC := range []float32{11, 30} {
+		if _, err := estimate.ForecastDemand(newWeather(temperatureC), nil, date); !errors.Is(err, ErrNotMeasured) {
+			t.Errorf("the error at %v °C is %v, expected %v", temperatureC, err, ErrNotMeasured)
+		}
 	}
 }
 
@@ -272,12 +290,13 @@ func TestHolidaysCountAsSundays(t *testing.T) {
 	}
 }
 
-// The clip norm and the coordinate bound are those of the default policy.
+// The model, the clip norm and the coordinate bound are those of the default policy.
 func TestRoundingErrorsOfEqualHomesCancel(t *testing.T) {
 	const homeCount, clipNorm, coordinateBound = 100, 127, 8
 	f := newFixture(t)
 	home := f.newHeatedHome(30)
-	r, err := models.NewRecipe(2, 1, 1000)
+	f.parameterCount = 0
+	r, err := models.NewRecipe(2, 1, f.parameterCount)
 	requireNoError(t, err)
 	input, total := f.newInput(), optimizer.Total{Values: make([]int32, r.GetDimension()), Count: homeCount * clipNorm}
 	var uploaded learner.Update

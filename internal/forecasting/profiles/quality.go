@@ -52,7 +52,6 @@ func (p Parameters) encodeQuality(ctx context.Context, values []float32, home *r
 		forecaster  = forecast.NewForecaster(input.Models, home, input.Weather)
 		endDayIndex = findEndDayIndex(home)
 	)
-	forecaster.CorrectBias = true
 	for dayIndex := max(endDayIndex-QualityDayCount, 0); dayIndex < endDayIndex && ctx.Err() == nil; dayIndex++ {
 		day, err := forecaster.Predict(dayIndex)
 		if err != nil {

@@ -43,6 +43,8 @@ func (s *daySummary) encode() dayCode {
 		code.meanIrradiance = roundToByte(moments[0].getValue() / irradiancePerCode)
 		code.noon = roundToByte(noon / hoursPerCode)
 		code.daylight = roundToByte(daylightPerDeviation * math.Sqrt(variance) / hoursPerCode)
+	} else if moments[0].count > 0 { // a polar night; see [Series.HasIrradiance]
+		code.noon = hoursPerDay / 2 / hoursPerCode
 	}
 	return code
 }

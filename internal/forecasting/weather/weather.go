@@ -117,6 +117,11 @@ func (s *Series) FindDay(date Date) *Day {
 	return &s.days[index]
 }
 
+// HasIrradiance reports whether the irradiance of date is known. It may be zero all day.
+func (s *Series) HasIrradiance(date Date) bool {
+	return s.FindDay(date) != nil && s.codes[date-s.first].noon > 0
+}
+
 // TruncateAfter returns the part of the series that ends with the date last.
 func (s *Series) TruncateAfter(last Date) *Series {
 	if s == nil || last < s.first {

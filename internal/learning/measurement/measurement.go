@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// FormatVersion is the latest version of a record's encoding, which starts with it.
+	FormatVersion = 2
 	// MinInterval separates two uploads of one home. It is less than a year, so that the date of a yearly measurement may vary.
 	MinInterval = 330 * 24 * time.Hour
 	// MaxRoundCount limits the rounds of a record.
@@ -29,6 +31,8 @@ const (
 
 // Record is one measurement with its results so far.
 type Record struct {
+	// IsVersion1 marks a record in the first format, which lacks Step and Progress.
+	IsVersion1 bool
 	// StartUnix is the time of the operator's request. It identifies the measurement.
 	StartUnix int64
 	// BudgetEpoch is that of the task at the start. In a later one, homes may upload again at once.
@@ -41,9 +45,23 @@ type Record struct {
 	Parameters string
 	// PublicData is that of the bundle at the start, so that all rounds use the same.
 	PublicData []byte
-	// ModelsDigest identifies the models from which meters select their slots. They must not change between rounds.
+	// ModelsDigest identifies the models and centroids from which meters select their slots. They must not change between rounds.
 	ModelsDigest wire.Digest
-	Rounds       []Round
+	// Step is the training step by whose rule meters select their slots.
+	Step     uint32
+	Rounds   []Round
+	Progress Progress
+}
+
+// Progress is what only the coordinator and the operator need to know about a measurement's rounds.
+type Progress struct {
+	// RoundLimit is the most rounds that the operator has requested.
+	RoundLimit int
+	// LostReceiptCount is the number of homes that have uploaded in other rounds than [Record.Rounds], such as failed ones.
+	LostReceiptCount int
+	// LastUploadUnix and LastUploadTask are the time and the task sequence of the last round that has opened its uploads, or 0.
+	LastUploadUnix int64
+	LastUploadTask uint32
 }
 
 // Round is what one round has released.
@@ -79,24 +97,41 @@ func (r *Record) CountReceipts() (count int) {
 	return count
 }
 
-// IsCurrent reports whether r has results whose homes would stay out of a new measurement at now.
-func (r *Record) IsCurrent(now time.Time, budgetEpoch uint32) bool {
-	return r.HasResults() && r.BudgetEpoch == budgetEpoch && now.Sub(r.GetStartTime()) < MinInterval
+// CountUnmeasuredHomes returns the most homes that can still upload.
+func (r *Record) CountUnmeasuredHomes() int {
+	return r.HomeCount - r.CountReceipts() - r.Progress.LostReceiptCount
 }
 
-// Extends reports whether r is the measurement earlier, with all of its rounds.
+// GetExpiryTime returns the time from which all homes of r can upload again.
+func (r *Record) GetExpiryTime() time.Time {
+	return time.Unix(max(r.StartUnix, r.Progress.LastUploadUnix), 0).UTC().Add(MinInterval)
+}
+
+// IsCurrent reports whether the homes of r would stay out of a new measurement at now.
+func (r *Record) IsCurrent(now time.Time, budgetEpoch uint32) bool {
+	return r.BudgetEpoch == budgetEpoch && now.Before(r.GetExpiryTime())
+}
+
+// EncodeForMeters omits Progress, so that only a decrypted round changes the encoding.
+func (r *Record) EncodeForMeters() []byte {
+	public := *r
+	public.Progress = Progress{}
+	return wire.Marshal(&public)
+}
+
+// Extends reports whether r is the measurement earlier, with all of its rounds. The operator may have corrected HomeCount.
 func (r *Record) Extends(earlier *Record) bool {
 	if r.StartUnix != earlier.StartUnix || len(r.Rounds) < len(earlier.Rounds) {
 		return false
 	}
 	prefix := *r
-	prefix.Rounds = r.Rounds[:len(earlier.Rounds)]
-	return slices.Equal(wire.Marshal(&prefix), wire.Marshal(earlier))
+	prefix.HomeCount, prefix.Rounds = earlier.HomeCount, r.Rounds[:len(earlier.Rounds)]
+	return slices.Equal(prefix.EncodeForMeters(), earlier.EncodeForMeters())
 }
 
 // Code implements [wire.Message]. A decoded record must pass [Record.Validate] before it is used.
 func (r *Record) Code(c *wire.Codec) {
-	c.Version(1)
+	c.Version1Or2(&r.IsVersion1)
 	wire.Uint64(c, &r.StartUnix)
 	wire.Uint32(c, &r.BudgetEpoch)
 	c.Int(&r.HomeCount)
@@ -114,6 +149,13 @@ func (r *Record) Code(c *wire.Codec) {
 			wire.ListFunc(c, &slot.Mean, (*wire.Codec).Float32)
 		})
 	})
+	if !r.IsVersion1 {
+		wire.Uint32(c, &r.Step)
+		c.Int(&r.Progress.RoundLimit)
+		c.Int(&r.Progress.LostReceiptCount)
+		wire.Uint64(c, &r.Progress.LastUploadUnix)
+		wire.Uint32(c, &r.Progress.LastUploadTask)
+	}
 }
 
 // Validate reports the first field that is out of range.

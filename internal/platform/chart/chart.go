@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ type Chart struct {
 	// MinSpanFraction of the highest value is the least range by which the y ticks are spaced, so that noise is not magnified.
 	MinSpanFraction float64
 	Lines           []Line
+	// ScaleLines are not drawn, but the y axis includes them, so that several charts can have one scale.
+	ScaleLines []Line
 }
 
 // Tick is a labeled position on an axis.
@@ -119,7 +122,7 @@ func (c *Chart) computeLayout() layout {
 // findValueBounds returns the extremes of all points and ranges. Without any, low exceeds high.
 func (c *Chart) findValueBounds() (low, high float64) {
 	low, high = math.Inf(1), math.Inf(-1)
-	for _, line := range c.Lines {
+	for _, line := range slices.Concat(c.Lines, c.ScaleLines) {
 		for _, point := range line.Points {
 			low, high = min(low, point.Y), max(high, point.Y)
 		}

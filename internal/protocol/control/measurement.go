@@ -6,19 +6,27 @@ import (
 	"slices"
 
 	"blindcohort/internal/learning/measurement"
+	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/wire"
 )
 
-// RouteMeasure is the operator's route of [Group.StartMeasurement].
-const RouteMeasure protocol.Route = "POST /measurement/{request}/after/{previous}"
+// The operator's routes of [Group.StartMeasurement] and [Group.GetPublicData].
+const (
+	RouteMeasure    protocol.Route = "POST /measurement/{request}/after/{previous}"
+	RoutePublicData protocol.Route = "GET /public-data"
+)
+
+// ExhaustedMeasurementReason starts the reason of a round which has shown that too few homes are left to measure.
+const ExhaustedMeasurementReason = "the measurement is complete"
 
 // NoProfileBudgetRemedy explains why a task without profile_years permits no measurement.
 const NoProfileBudgetRemedy = "the task reserves no budget for load profiles: plan one with --profile-years, sign it with `blindcohort authority task` and publish it"
 
-// MeasurementRequest starts a measurement, or continues the last one if that has results and is recent.
+// MeasurementRequest starts a measurement, or continues the last one if that is recent and has results or an open round. It
+// must then have the same Record.Parameters.
 type MeasurementRequest struct {
-	// Record has no rounds. The coordinator sets its public data, its models and its budget epoch.
+	// Record has no rounds. The coordinator sets its public data, its models, its step, its budget epoch and its progress.
 	Record measurement.Record
 	// RoundCount is the most rounds that the measurement gets, those of earlier requests included.
 	RoundCount int
@@ -48,6 +56,40 @@ type MeasurementStatus struct {
 	ReceiptCount int `json:"receipt_count"`
 	// PlannedRoundCount is 0 unless further rounds are due.
 	PlannedRoundCount int `json:"planned_round_count"`
+	// LostReceiptCount is the number of uploads in rounds that have failed.
+	LostReceiptCount int `json:"lost_receipt_count"`
+	// Results describes the latest measurement that has released a group, which may be an earlier one. It is nil if none has.
+	Results *MeasurementResults `json:"results,omitempty"`
+}
+
+// MeasurementResults identifies the load profiles that the operator's commands read.
+type MeasurementResults struct {
+	StartUnix  int64 `json:"start_unix"`
+	RoundCount int   `json:"round_count"`
+	// HasEarlierGroups means that the models have changed since, so a slot may now hold other homes.
+	HasEarlierGroups bool `json:"has_earlier_groups"`
+}
+
+// HashGroups returns the [measurement.Record.ModelsDigest] of state, in the format version of record.
+func HashGroups(record *measurement.Record, state *optimizer.State) wire.Digest {
+	digest := HashModels(state)
+	if record.IsVersion1 {
+		return digest
+	}
+	return wire.Hash("measurement/groups", &digest, wire.Func(func(c *wire.Codec) {
+		set := state.CopyModels()
+		c.Bool(&set.IsShared)
+		c.Int(new(state.GetRecipe().SharedRoundCount))
+		for _, centroid := range set.Centroids {
+			wire.Uint32(c, &centroid.Size)
+			c.Float32s(&centroid.Values)
+		}
+	}))
+}
+
+// HasGroups reports whether meters select their slots from state as they did in the rounds of record.
+func HasGroups(record *measurement.Record, state *optimizer.State) bool {
+	return record.ModelsDigest == HashGroups(record, state)
 }
 
 // IsMeasuring reports whether further measurement rounds are due.
@@ -58,6 +100,15 @@ func (s *Status) IsMeasuring() bool {
 // StartMeasurement makes the next rounds measurement rounds, even if training is paused or complete. It does not clear a halt.
 func (g Group) StartMeasurement(ctx context.Context, request *MeasurementRequest) error {
 	return g.postChange(ctx, request, RouteMeasure)
+}
+
+// GetPublicData returns the published weather, which is empty if there is none.
+func (g Group) GetPublicData(ctx context.Context) ([]byte, error) {
+	data, err := fetch[[]byte](ctx, g, RoutePublicData)
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
 }
 
 // HasMeasurementsOf reports whether b has every round of the latest results in earlier.

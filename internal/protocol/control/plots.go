@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"math"
+	"slices"
 
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
@@ -36,12 +37,23 @@ type PlotLine struct {
 	SlotIndex int       `json:"slot_index"`
 	Label     string    `json:"label"`
 	Values    []float32 `json:"values"`
+	// Margin is the distance from each value that holds 95% of its noise, or 0 if that is unknown.
+	Margin float32 `json:"margin"`
 }
+
+// marginsFlag is set in the encoded round count of plots whose lines end with their margin. Earlier releases have none.
+const marginsFlag = 1 << 30
 
 // Code implements [wire.Message].
 func (p *Plots) Code(c *wire.Codec) {
 	wire.Uint64(c, &p.StartUnix)
-	c.Int(&p.RoundCount)
+	flaggedCount := p.RoundCount
+	if slices.ContainsFunc(p.Plots, func(plot Plot) bool { return len(plot.Lines) > 0 && plot.Lines[0].Margin != 0 }) {
+		flaggedCount |= marginsFlag
+	}
+	if c.Int(&flaggedCount); c.IsDecoding() {
+		p.RoundCount = flaggedCount &^ marginsFlag
+	}
 	c.String(&p.Caption)
 	c.LimitList(maxPlotCount)
 	wire.ListFunc(c, &p.Plots, func(c *wire.Codec, plot *Plot) {
@@ -49,20 +61,26 @@ func (p *Plots) Code(c *wire.Codec) {
 		c.String(&plot.Unit)
 		c.String(&plot.AxisLabel)
 		c.LimitList(recipe.MaxSlotCount)
-		wire.List(c, &plot.Lines)
+		wire.ListFunc(c, &plot.Lines, func(c *wire.Codec, line *PlotLine) {
+			if line.code(c); flaggedCount&marginsFlag != 0 {
+				codeFiniteValue(c, &line.Margin)
+			}
+		})
 	})
 }
 
-// Code implements [wire.Message].
-func (l *PlotLine) Code(c *wire.Codec) {
+// code omits Margin.
+func (l *PlotLine) code(c *wire.Codec) {
 	c.Int(&l.SlotIndex)
 	c.String(&l.Label)
 	c.LimitList(maxPlotValueCount)
-	wire.ListFunc(c, &l.Values, func(c *wire.Codec, value *float32) {
-		if c.Float32(value); !(math.Abs(float64(*value)) <= math.MaxFloat32) {
-			c.Failf("value is %v, expected a finite number", *value)
-		}
-	})
+	wire.ListFunc(c, &l.Values, codeFiniteValue)
+}
+
+func codeFiniteValue(c *wire.Codec, value *float32) {
+	if c.Float32(value); !(math.Abs(float64(*value)) <= math.MaxFloat32) {
+		c.Failf("value is %v, expected a finite number", *value)
+	}
 }
 
 // SetPlots replaces the dashboard's plots.

@@ -3,8 +3,10 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"blindcohort/internal/learning/measurement"
@@ -50,15 +52,22 @@ func (m *measurementState) encodeActive() []byte {
 	if !m.isActive() {
 		return nil
 	}
-	return wire.Marshal(m.getLast())
+	return m.getLast().EncodeForMeters()
 }
 
-func (m *measurementState) newStatus() *control.MeasurementStatus {
+func (m *measurementState) newStatus(models *optimizer.State) *control.MeasurementStatus {
 	last := m.getLast()
 	if last == nil {
 		return nil
 	}
-	return &control.MeasurementStatus{StartUnix: last.StartUnix, RoundCount: len(last.Rounds), ReceiptCount: last.CountReceipts(), PlannedRoundCount: m.plannedRoundCount}
+	status := &control.MeasurementStatus{
+		StartUnix: last.StartUnix, RoundCount: len(last.Rounds), ReceiptCount: last.CountReceipts(), PlannedRoundCount: m.plannedRoundCount,
+		LostReceiptCount: last.Progress.LostReceiptCount,
+	}
+	if latest, err := measurement.FindLatest(m.records); err == nil {
+		status.Results = &control.MeasurementResults{StartUnix: latest.StartUnix, RoundCount: len(latest.Rounds), HasEarlierGroups: !control.HasGroups(latest, models)}
+	}
+	return status
 }
 
 // hasOutdatedMeasurement reports whether the bundle must be published again before a round opens.
@@ -68,74 +77,96 @@ func (s *State) hasOutdatedMeasurement() bool {
 
 // hasUnmeasuredRoster reports whether enough homes for a round can be left.
 func (s *State) hasUnmeasuredRoster(record *measurement.Record) bool {
-	return record.HomeCount-record.CountReceipts() >= s.task.Policy.MinRosterSize
+	return record.CountUnmeasuredHomes() >= s.task.Policy.MinRosterSize
 }
 
-// planMeasurement activates the last record, unless it is complete.
+// planMeasurement activates the last record, unless it is complete or the task cannot run it.
 func (s *State) planMeasurement(roundCount int) {
 	last := s.measurement.getLast()
-	if s.measurement.plannedRoundCount = roundCount; len(last.Rounds) >= roundCount || !s.hasUnmeasuredRoster(last) {
+	if s.measurement.plannedRoundCount = roundCount; len(last.Rounds) >= roundCount || !s.hasUnmeasuredRoster(last) || s.hasVersion6Rules && s.checkTaskPermits(last) != nil {
 		s.measurement.plannedRoundCount = 0
 	}
 }
 
-type startMeasurement struct{ control.MeasurementRequest }
-
-func (m *startMeasurement) Apply(s *State, _ []byte) error {
-	if err := s.checkMeasurable(&m.Record); err != nil {
-		return err
-	}
-	record, last := m.Record, s.measurement.getLast()
-	record.PublicData, record.ModelsDigest, record.BudgetEpoch = s.bundle.PublicData, control.HashModels(s.optimizer), s.task.Policy.BudgetEpoch
-	switch {
-	case s.measurement.isActive():
-	case last != nil && last.IsCurrent(record.GetStartTime(), record.BudgetEpoch):
-		if last.ModelsDigest != record.ModelsDigest && len(last.Rounds) < m.RoundCount && s.hasUnmeasuredRoster(last) {
-			return protocol.Errorf(protocol.Conflict, "the measurement of %s cannot continue, because the models that define its groups have changed; "+
-				"its homes can upload again from %s", last.GetStartTime().Format(time.DateOnly), last.GetStartTime().Add(measurement.MinInterval).Format(time.DateOnly))
-		}
-	case s.round.phase != protocol.PhaseIdle && s.bundle.IsMeasurement():
-		return protocol.Errorf(protocol.Conflict, "round %v of an earlier measurement is still open", s.bundle.Version)
-	case !s.hasUnmeasuredRoster(&record):
-		return protocol.Errorf(protocol.Conflict, "the home count %d is below min_roster_size %d: pass the number of enrolled homes as --home-count",
-			record.HomeCount, s.task.Policy.MinRosterSize)
-	case last != nil && !last.HasResults():
-		s.measurement.replaceLast(record)
-	default:
-		s.measurement.records = appendBounded(slices.Clip(s.measurement.records), record, measurement.MaxYearCount)
-	}
-	s.planMeasurement(m.RoundCount)
-	s.revision++
-	return nil
-}
-
-func (s *State) checkMeasurable(record *measurement.Record) error {
+// checkTaskPermits returns an error unless the current task can run the rounds of record.
+func (s *State) checkTaskPermits(record *measurement.Record) error {
 	switch {
 	case s.task == nil || s.task.Policy.ProfileYears == 0:
 		return protocol.Errorf(protocol.Conflict, "%s", control.NoProfileBudgetRemedy)
 	case record.ValueCount > s.task.Policy.Recipe.GetUploadDimension():
-		return protocol.Errorf(protocol.Conflict, "the measurement has %d values, and the task's updates only %d", record.ValueCount, s.task.Policy.Recipe.GetUploadDimension())
-	case s.hasPublishableChanges() && !s.measurement.isActive():
-		return protocol.Errorf(protocol.Unavailable, "the measurement waits for the operator's changes to be published")
+		return protocol.Errorf(protocol.Conflict, "the measurement has %d values, and the task's updates only %d: publish a task without --halve-gradients, or with a larger model",
+			record.ValueCount, s.task.Policy.Recipe.GetUploadDimension())
 	}
 	return nil
+}
+
+// abandonImpossibleMeasurement ends an open measurement round that the task cannot run, or returns nil. An earlier release
+// kept a measurement active under a task with shorter uploads.
+func (s *State) abandonImpossibleMeasurement() *finishRound {
+	if s.bundle.IsMeasurement() {
+		if err := s.checkTaskPermits(s.measurement.getLast()); err != nil {
+			return s.newFinish(control.Abandoned, err.Error())
+		}
+	}
+	return nil
+}
+
+// explainSmallMeasurementRoster returns the reason of a measurement round that lacks a roster. It starts with
+// [control.ExhaustedMeasurementReason] only if enough meters were online, so that no outage ends the measurement.
+func (s *State) explainSmallMeasurementRoster(rosterSize, onlineCount int) string {
+	record, minSize := s.measurement.getLast(), s.task.Policy.MinRosterSize
+	uploadCount, usualOnlineCount := record.CountReceipts()+record.Progress.LostReceiptCount, onlineCount
+	if len(record.Rounds) > 0 {
+		usualOnlineCount = max(onlineCount, record.Rounds[0].ReceiptCount)
+	}
+	counts := fmt.Sprintf("%d meters checked in, %d were online, and a round needs %d", rosterSize, max(onlineCount, rosterSize), minSize)
+	const remedy = "; `blindcohort operator pause` stops the measurement"
+	switch {
+	case onlineCount >= minSize && uploadCount == 0:
+		return counts + "; the others have uploaded a load profile in the last 330 days, run an earlier release or have slow links, as `blindcohort meter status` shows" + remedy
+	case onlineCount >= minSize && int64(rosterSize)*int64(usualOnlineCount) < int64(minSize)*int64(onlineCount):
+		return fmt.Sprintf("%s, because %d homes have uploaded and too few others take part: %s", control.ExhaustedMeasurementReason, uploadCount, counts)
+	}
+	return counts + "; meters are offline" + remedy
+}
+
+// isProfileCounted reports whether the task's spending already has the one upload that a home makes in the open round's measurement.
+func (s *State) isProfileCounted() bool {
+	if !s.bundle.IsMeasurement() {
+		return false
+	}
+	record := s.measurement.getLast()
+	return record.Progress.LastUploadTask == s.task.Policy.Sequence && s.getRoundTime().Sub(record.GetStartTime()) < measurement.MinInterval-maxStartOffset
+}
+
+func (s *State) getRoundTime() time.Time {
+	return s.task.Policy.GetRoundTime(s.bundle.Version.GetNumber())
 }
 
 // recordMeasuredRound adds the totals of the open measurement round, if it has any. It reports whether the round has only
 // shown that too few homes are left, which completes the measurement and is no failure.
 func (s *State) recordMeasuredRound(finish *finishRound) (isExhausted bool) {
-	record := *s.measurement.getLast()
-	if finish.Result == nil {
-		isExhausted = len(record.Rounds) > 0 && !finish.ByOperator && s.round.phase == protocol.PhaseRoster && finish.Summary.RosterCount < s.task.Policy.MinRosterSize
-		if isExhausted {
-			s.measurement.plannedRoundCount = 0
-		}
-		return isExhausted
+	record, summary := *s.measurement.getLast(), &finish.Summary
+	switch {
+	case finish.Result != nil:
+		record.Rounds = append(slices.Clip(record.Rounds), s.decodeMeasuredRound(finish.Result.Totals))
+	case s.hasVersion6Rules:
+		isExhausted = strings.HasPrefix(summary.Reason, control.ExhaustedMeasurementReason)
+	default:
+		isExhausted = len(record.Rounds) > 0 && !finish.ByOperator && s.round.phase == protocol.PhaseRoster && summary.RosterCount < s.task.Policy.MinRosterSize
 	}
-	record.Rounds = append(slices.Clip(record.Rounds), s.decodeMeasuredRound(finish.Result.Totals))
-	s.measurement.replaceLast(record)
-	s.planMeasurement(s.measurement.plannedRoundCount)
-	return false
+	if !record.IsVersion1 && (s.round.phase >= protocol.PhaseUpload || summary.Outcome == control.Unknown) {
+		record.Progress.LastUploadUnix, record.Progress.LastUploadTask = s.getRoundTime().Unix(), s.task.Policy.Sequence
+		if finish.Result == nil {
+			record.Progress.LostReceiptCount += summary.ReceiptCount
+		}
+	}
+	if s.measurement.replaceLast(record); isExhausted {
+		s.measurement.plannedRoundCount = 0
+	} else if finish.Result != nil || s.hasVersion6Rules {
+		s.planMeasurement(s.measurement.plannedRoundCount)
+	}
+	return isExhausted
 }
 
 // decodeMeasuredRound is deterministic on every architecture, like the optimizer.
@@ -162,7 +193,7 @@ func (s *State) carryMeasurements(source *control.Backup) {
 	}
 	if last := s.measurement.getLast(); s.measurement.isActive() {
 		taskPolicy := &s.task.Policy
-		if s.planMeasurement(s.measurement.plannedRoundCount); taskPolicy.ProfileYears == 0 || taskPolicy.BudgetEpoch != last.BudgetEpoch || last.ModelsDigest != control.HashModels(s.optimizer) {
+		if s.planMeasurement(s.measurement.plannedRoundCount); taskPolicy.ProfileYears == 0 || taskPolicy.BudgetEpoch != last.BudgetEpoch || !control.HasGroups(last, s.optimizer) {
 			s.measurement.plannedRoundCount = 0
 		}
 	}
@@ -184,26 +215,15 @@ func (m *measurementState) restoreRecord(restored measurement.Record) {
 func (m *measurementState) followTraining(models *optimizer.State) {
 	if m.isActive() {
 		record := *m.getLast()
-		if record.ModelsDigest = control.HashModels(models); len(record.Rounds) > 0 {
+		if !record.IsVersion1 {
+			record.Step++
+		}
+		if record.ModelsDigest = control.HashGroups(&record, models); len(record.Rounds) > 0 {
 			m.plannedRoundCount = 0 // its earlier rounds had other groups
 		} else {
 			m.replaceLast(record)
 		}
 	}
-}
-
-func (s *Service) serveMeasure(ctx context.Context, call *httpapi.Call, _ *State) error {
-	command := new(startMeasurement)
-	if err := call.ReadMessage(ctx, control.MaxMessageSize, command); err != nil {
-		return err
-	}
-	if err := command.Validate(); err != nil {
-		return protocol.Errorf(protocol.Malformed, "%v", err)
-	}
-	if offset := time.Since(command.Record.GetStartTime()).Abs(); offset > 24*time.Hour {
-		return protocol.Errorf(protocol.Conflict, "the operator's clock differs from the coordinator's by %v: correct it", offset.Round(time.Minute))
-	}
-	return s.proposeRequest(ctx, call, command)
 }
 
 type setPlots struct{ control.Plots }

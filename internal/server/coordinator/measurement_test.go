@@ -65,11 +65,22 @@ func (f *operatorFixture) runMeasurementRound() *control.Backup {
 	return f.getBackup()
 }
 
-// abandonForSmallRoster ends a round as the planner does when too few meters have checked in.
-func (f *operatorFixture) abandonForSmallRoster() {
+// abandonForSmallRoster lets the planner end a round in which rosterSize of onlineCount meters have checked in.
+func (f *operatorFixture) abandonForSmallRoster(rosterSize, onlineCount int) string {
 	f.openNextRound()
 	requireNoError(f.applyCommand(&closeCheckIn{inRound{f.service.getState().bundle.Version}, 1}))
-	requireNoError(f.applyCommand(f.service.getState().newFinish(control.Abandoned, "too few meters checked in")))
+	observed := &observations{rosters: []*control.Roster{{Size: rosterSize}}, shards: shardTotals{bundleRequestCount: onlineCount}}
+	requireNoError(f.applyCommand(new(planner).chooseCommittee(f.service.getState(), observed).command))
+	return f.service.getState().getLastSummary().Reason
+}
+
+// failAfterUploads refuses a round that has receiptCount receipts.
+func (f *operatorFixture) failAfterUploads(receiptCount int) {
+	f.openNextRound()
+	requireNoError(f.applyCommand(machine.Query(f.service.machine, func(s *State) *finishRound {
+		s.round.phase, s.round.sum, s.digest = protocol.PhaseSeal, &control.Sum{ContributorCount: receiptCount}, nil
+		return s.newFinish(control.Refused, "too few meters have uploaded")
+	})))
 }
 
 func countMeasuredRounds(backup *control.Backup) (counts []int) {
@@ -115,16 +126,94 @@ func TestMeasurementLeavesTrainingUnchanged(t *testing.T) {
 	}
 }
 
-func TestOnlyALaterRoundEndsTheMeasurementForLackOfMeters(t *testing.T) {
+func TestOnlyOnlineMetersThatStayOutEndTheMeasurement(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	minSize := f.service.getState().task.Policy.MinRosterSize
+	requireNoError(f.startMeasurementAt(time.Now(), 4))
+	if reason := f.abandonForSmallRoster(0, minSize); !f.getStatus().IsMeasuring() || f.service.getState().failureCount != 1 || !strings.Contains(reason, "operator pause") {
+		t.Errorf("a first round without enough meters should fail, be repeated and name the way out; its reason is %q", reason)
+	}
+	f.runMeasurementRound()
+	if reason := f.service.getState().explainSmallMeasurementRoster(minSize-1, minSize); minSize >= measuredReceiptCount || !strings.Contains(reason, "meters are offline") {
+		t.Errorf("the reason of a roster of %d is %q, expected an outage, because fewer meters are online than in the first round", minSize-1, reason)
+	}
+	if f.abandonForSmallRoster(0, 0); !f.getStatus().IsMeasuring() {
+		t.Error("an outage of the meters has ended the measurement")
+	}
+	f.openNextRound()
+	requireNoError(f.applyCommand(&closeCheckIn{inRound{f.service.getState().bundle.Version}, 1}))
+	if requireNoError(f.applyCommand(f.service.getState().newFinish(control.Refused, "a shard has lost state"))); !f.getStatus().IsMeasuring() {
+		t.Error("a shard's loss in the roster phase has ended the measurement")
+	}
+	if f.abandonForSmallRoster(minSize-1, 2*measuredReceiptCount); f.getStatus().IsMeasuring() || f.service.getState().failureCount != 2 {
+		t.Error("a later round in which the online meters stay out should complete the measurement, and be no failure")
+	}
+}
+
+func TestUploadsOfAFailedRoundCountAsMeasured(t *testing.T) {
 	t.Parallel()
 	f := newMeasurableFixture(t)
 	requireNoError(f.startMeasurementAt(time.Now(), 4))
-	if f.abandonForSmallRoster(); !f.getStatus().IsMeasuring() || f.service.getState().failureCount != 1 {
-		t.Error("a first round without enough meters should fail, and be repeated")
+	f.openNextRound()
+	bundled := f.service.getState().bundle.Measurement
+	requireNoError(f.applyCommand(f.service.getState().newFinish(control.Abandoned, "")))
+	if f.failAfterUploads(measuredReceiptCount); !slices.Equal(f.service.getState().bundle.Measurement, bundled) {
+		t.Error("a failed round has changed the bundle's record, from which meters conclude that it was decrypted")
 	}
-	f.runMeasurementRound()
-	if f.abandonForSmallRoster(); f.getStatus().IsMeasuring() || f.service.getState().failureCount != 0 {
-		t.Error("a later round without enough meters should complete the measurement")
+	if f.failAfterUploads(99 * measuredReceiptCount); f.getStatus().IsMeasuring() {
+		t.Error("the measurement is active after all homes have uploaded")
+	}
+	expectConflict(t, f.startMeasurementAt(time.Now(), 4), "have uploaded in rounds without a result")
+}
+
+func TestMeasurementCountsAsOneUploadPerTask(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	requireNoError(f.startMeasurementAt(time.Now(), 4))
+	for sequence := uint32(3); sequence <= 4; sequence++ {
+		f.failAfterUploads(1)
+		if f.runMeasurementRound(); f.getStatus().Spending.UploadRoundCount != 1 {
+			t.Errorf("the spending is %+v after two measurement rounds of task %d, expected one upload", f.getStatus().Spending, sequence-1)
+		}
+		f.publishChanges(control.TaskChange{Task: f.signProfileTask(sequence)})
+	}
+}
+
+func TestOtherParametersTakeEffectOrAreRefused(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	start := func(parameters string, homeCount int) error {
+		record := measurement.Record{StartUnix: time.Now().Unix(), HomeCount: homeCount, ValueCount: 3, Parameters: parameters}
+		return f.applyCommand(&startMeasurement{control.MeasurementRequest{Record: record, RoundCount: 3}})
+	}
+	requireNoError(start("mistaken", 90_000))
+	requireNoError(start("corrected", 80_000))
+	f.openNextRound()
+	expectConflict(t, start("other", 80_000), "operator abandon")
+	requireNoError(f.applyCommand(f.service.getState().newFinish(control.Abandoned, "")))
+	earlier := f.runMeasurementRound()
+	expectConflict(t, start("other", 80_000), "has results with other parameters")
+	requireNoError(start("corrected", 70_000))
+	backup := f.getBackup()
+	if record := backup.Measurements[0]; len(backup.Measurements) != 1 || record.Parameters != "corrected" || record.HomeCount != 70_000 || !backup.HasMeasurementsOf(earlier) {
+		t.Errorf("the measurements are %+v, expected one with the corrected parameters, 70,000 homes and the earlier round", backup.Measurements)
+	}
+}
+
+func TestRecordFollowsATrainingRoundThatWasOpenAtItsStart(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	f.openRound()
+	requireNoError(f.startMeasurementAt(time.Now(), 2))
+	requireNoError(f.applyCommand(machine.Query(f.service.machine, func(s *State) *finishRound {
+		s.round.phase, s.round.key, s.round.tally = protocol.PhaseDecrypt, new(protocol.RoundKey), new(protocol.Tally)
+		finish := s.newFinish(control.Published, "")
+		finish.Result = &roundResult{Optimizer: *s.optimizer, Models: s.bundle.Models}
+		return finish
+	})))
+	if state := f.service.getState(); state.measurement.getLast().Step != state.bundle.Step || !state.measurement.isActive() {
+		t.Errorf("the record has step %d, expected an active one with step %d", state.measurement.getLast().Step, state.bundle.Step)
 	}
 }
 
@@ -132,7 +221,7 @@ func TestMeasurementAndWindowClearNoHalt(t *testing.T) {
 	t.Parallel()
 	f := newMeasurableFixture(t)
 	for range maxFailureCount {
-		f.abandonForSmallRoster()
+		f.abandonForSmallRoster(0, 0)
 	}
 	requireNoError(f.startMeasurementAt(time.Now(), 1))
 	requireNoError(f.ChangeWindow(t.Context(), &control.WindowChange{Values: control.Window{RoundsPerDay: 9}, HasRoundsPerDay: true}))
@@ -158,7 +247,10 @@ func TestMeasurementContinuesOnlyWithItsGroupsAndRestartsOnlyAfterAYear(t *testi
 		t.Error("the measurement continues with other models")
 	}
 	expectConflict(t, f.startMeasurementAt(start.Add(2*time.Hour), 4), "have changed")
-	requireNoError(f.startMeasurementAt(start.Add(measurement.MinInterval), 4))
+	if !f.getStatus().Measurement.Results.HasEarlierGroups {
+		t.Error("the status does not say that the results have the groups of other models")
+	}
+	requireNoError(f.startMeasurementAt(f.getBackup().Measurements[0].GetExpiryTime(), 4))
 	expectMeasuredRounds(t, f.runMeasurementRound(), 2, 1)
 }
 
@@ -174,4 +266,57 @@ func TestRestoreAddsLostMeasurementsAndRemovesNone(t *testing.T) {
 	rebuilt, _ := newTrainedFixture(t)
 	expectMeasuredRounds(t, rebuilt.publishChanges(control.TaskChange{Task: rebuilt.signProfileTask(5), Backup: partial}), 1)
 	expectMeasuredRounds(t, rebuilt.publishChanges(control.TaskChange{Task: rebuilt.signProfileTask(6), Backup: complete}), 2)
+}
+
+// newHalvedTaskFixture has published a task with shorter uploads during a measurement that fills those of the earlier task.
+func newHalvedTaskFixture(t *testing.T, hasVersion6Rules bool) *operatorFixture {
+	f := newMeasurableFixture(t)
+	taskPolicy := f.signProfileTask(3).Policy
+	record := measurement.Record{StartUnix: time.Now().Unix(), HomeCount: taskPolicy.FleetSize, ValueCount: taskPolicy.Recipe.GetUploadDimension()}
+	requireNoError(f.applyCommand(&startMeasurement{control.MeasurementRequest{Record: record, RoundCount: 2}}))
+	taskPolicy.Recipe.HalvesGradients = true
+	task, err := f.authority.SignPolicy(taskPolicy)
+	requireNoError(err)
+	requireNoError(f.queueChange(control.TaskChange{Task: *task}))
+	machine.Query(f.service.machine, func(s *State) bool { s.hasVersion6Rules = hasVersion6Rules; return true })
+	publication, err := f.service.getState().preparePublication()
+	requireNoError(err)
+	requireNoError(f.applyCommand(publication))
+	requireNoError(f.applyCommand(new(adoptVersion6Rules)))
+	return f
+}
+
+func TestTaskWithShorterUploadsStopsTheMeasurement(t *testing.T) {
+	t.Parallel()
+	if state := newHalvedTaskFixture(t, true).service.getState(); state.measurement.isActive() || state.bundle.IsMeasurement() {
+		t.Error("the measurement is active under a task whose uploads are shorter than its ValueCount")
+	}
+}
+
+func TestMeasurementThatAnEarlierReleaseKeptUnderShorterUploadsEnds(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []protocol.Phase{protocol.PhaseCheckIn, protocol.PhaseDecrypt} {
+		f := newHalvedTaskFixture(t, false)
+		f.openNextRound()
+		machine.Query(f.service.machine, func(s *State) bool {
+			s.round.phase, s.round.key, s.round.tally = phase, new(protocol.RoundKey), new(protocol.Tally)
+			return true
+		})
+		finish, isFinish := chooseCommand(f.service.getState(), 0).(*finishRound)
+		if !isFinish || finish.Summary.Outcome != control.Abandoned || !strings.Contains(finish.Summary.Reason, "--halve-gradients") {
+			t.Fatalf("the next command in phase %v is %+v, expected the round's abandonment", phase, finish)
+		}
+		if requireNoError(f.applyCommand(finish)); f.getStatus().IsMeasuring() {
+			t.Errorf("the measurement is active after its round has ended in phase %v", phase)
+		}
+	}
+}
+
+func TestHomesCanUploadAgain330DaysAfterTheLastRound(t *testing.T) {
+	t.Parallel()
+	f, start := newMeasurableFixture(t), time.Now().AddDate(0, 0, -20)
+	requireNoError(f.startMeasurementAt(start, 1))
+	f.runMeasurementRound()
+	requireNoError(f.startMeasurementAt(start.Add(measurement.MinInterval).AddDate(0, 0, 19), 1))
+	expectMeasuredRounds(t, f.getBackup(), 1)
 }

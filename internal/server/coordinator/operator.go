@@ -36,6 +36,7 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 		control.RouteReplaceShard: s.serveReplaceShard,
 		control.RouteLastRequest:  s.serveLastRequest,
 		control.RouteNewestTask:   s.serveNewestTask,
+		control.RoutePublicData:   s.servePublicData,
 	} {
 		routers.Operator(route, func(ctx context.Context, call *httpapi.Call) error {
 			if err := s.synchronizeState(ctx); err != nil {

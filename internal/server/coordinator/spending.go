@@ -10,7 +10,7 @@ import (
 
 // recordRoundSpending accounts for the open round, which ends with outcome.
 func (s *State) recordRoundSpending(outcome control.Outcome) {
-	if s.round.phase >= protocol.PhaseUpload || outcome == control.Unknown {
+	if s.round.phase >= protocol.PhaseUpload && !s.isProfileCounted() || outcome == control.Unknown {
 		s.spending.UploadRoundCount++
 	}
 }

@@ -24,25 +24,26 @@ func TestMeterCommandUploadsOneLoadProfile(t *testing.T) {
 	g.writeReadings(40*24, time.Hour)
 	g.startMeter(s.Layout.ListPublicAddresses(), "--rounds", "1", "--training-time", "10s")
 	waitForHomes := s.StartHomes(ctx)
-	s.expectSuccess("operator measure --timeout 5m --round-count 1", "400 uploads (rounds: 1)")
+	s.expectSuccess("operator measure --timeout 5m --round-count 1 --allow-untrained", "400 uploads (rounds: 1)")
 	waitForHomes()
 	g.checkError(g.process.Wait())
 	if status := g.waitForProblems(ctx, ""); status.SpentEpsilon <= 0 || status.LastOutcomes[0].Outcome != meter.OutcomeReceipted {
 		t.Fatalf("status is %+v, expected a charge and a receipt", status)
 	}
 
-	// Nobody is left for a second round, which ends the measurement.
+	// The meter stays out of a second round. One online meter does not show that the measurement is complete.
 	g.startMeter(s.Layout.ListPublicAddresses(), "--rounds", "1")
 	s.expectSuccess("operator schedule --window always --rounds-per-day 9", "rounds-per-day    9")
 	done := make(chan error, 1)
 	go func() {
-		_, err := s.execute("operator measure --timeout 5m")
+		_, err := s.execute("operator measure --timeout 5m --round-count 2")
 		done <- err
 	}()
 	g.waitUntil(ctx, "the outcome "+string(meter.OutcomeAlreadyMeasured), func() bool {
 		return strings.Contains(g.readFile("log"), "outcome="+string(meter.OutcomeAlreadyMeasured))
 	})
+	s.expectSuccess("operator pause")
 	s.expectSuccess("operator schedule --check-in-window 1s")
 	s.Check(<-done)
-	s.expectSuccess("status", "paused", "0 meters checked in", "with 400 uploads (rounds: 1)")
+	s.expectSuccess("status", "paused", "0 meters checked in", "meters are offline", "with 400 uploads (rounds: 1)")
 }

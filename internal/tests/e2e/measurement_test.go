@@ -44,11 +44,18 @@ func (l *sharedLearner) ComputeUpdate(ctx context.Context, input learner.Input) 
 	return update, err
 }
 
-// formatHourlyFile returns a CSV file with the same value in each hour of the days from 2025-01-01 on.
+// measuredStart is the first of 60 measured days, which meters still store.
+var measuredStart = time.Now().UTC().Truncate(24*time.Hour).AddDate(0, 0, -70)
+
+func formatMeasuredDay(dayIndex int) string {
+	return measuredStart.AddDate(0, 0, dayIndex).Format(time.DateOnly)
+}
+
+// formatHourlyFile returns a CSV file with the same value in each hour of the days from measuredStart on.
 func formatHourlyFile(column string, dayCount int, value float64) []byte {
 	content := fmt.Appendf(nil, "timestamp,%s\n", column)
 	for hour := range 24 * dayCount {
-		content = fmt.Appendf(content, "%s,%v\n", time.Date(2025, 1, 1, hour, 0, 0, 0, time.UTC).Format(time.DateTime), value)
+		content = fmt.Appendf(content, "%s,%v\n", measuredStart.Add(time.Duration(hour)*time.Hour).Format(time.DateTime), value)
 	}
 	return content
 }
@@ -95,7 +102,7 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 	ctx := s.NewContext()
 	// Every home uses 0.5 kW, and 2 kW from 18:00 to 22:00.
 	day := slices.Concat(slices.Repeat([]float32{0.5}, 18), []float32{2, 2, 2, 2, 0.5, 0.5})
-	home := &readings.Hourly{Start: time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC), KWh: slices.Repeat(day, 60)}
+	home := &readings.Hourly{Start: measuredStart, KWh: slices.Repeat(day, 60)}
 	learners := map[learner.Learner]learner.Learner{}
 	for _, h := range s.Homes {
 		if learners[h.Config.Learner] == nil {
@@ -107,14 +114,17 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 	s.expectSuccess("operator weather " + weatherPath)
 	s.expectFailure("groups", "run `blindcohort operator measure")
 	s.expectFailure("operator measure --timeout 5m", "the published weather has 60 of the 365 days", "--day-count")
+	s.expectFailure("operator measure --timeout 5m --day-count 60", "no round has trained the groups")
 
-	s.runMeasurementRound(ctx, "--day-count 60 --round-count 1", s.Homes[:measuredRosterSize])
+	s.runMeasurementRound(ctx, "--day-count 60 --round-count 1 --allow-untrained", s.Homes[:measuredRosterSize])
 	for _, server := range s.Layout.ListServers() {
 		s.StopServer(server)
 		s.StartServer(server)
 	}
+	s.expectSuccess("operator measure --timeout 5m", "400 uploads (rounds: 1)")
+	s.expectFailure("operator measure --timeout 5m --day-count 50", "has results with other parameters")
 	// The meters restart too, and those of the first round must stay out.
-	output := s.runMeasurementRound(ctx, "--day-count 60", s.Homes)
+	output := s.runMeasurementRound(ctx, "--round-count 4", s.Homes)
 	s.expectTexts("operator measure", output, []string{"released 1 of 2 slots, from 400 uploads", "800 uploads (rounds: 2)"})
 	if result := s.Homes[0].Result; result.Outcome != meter.OutcomeAlreadyMeasured {
 		t.Errorf("a home of the first round has the outcome %s in the second", result.Outcome)
@@ -130,7 +140,7 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 
 	backupPath := filepath.Join(t.TempDir(), "models.backup")
 	s.expectSuccess("operator backup " + backupPath)
-	if fromCluster := s.expectSuccess("groups", "2025-01-01 to 2025-03-01"); fromCluster != s.expectSuccess("groups --backup "+backupPath) {
+	if fromCluster := s.expectSuccess("groups", formatMeasuredDay(0)+" to "+formatMeasuredDay(59)); fromCluster != s.expectSuccess("groups --backup "+backupPath) {
 		t.Errorf("the backup has other groups than the cluster:\n%s", fromCluster)
 	}
 	var quality struct{ Groups []profiles.Quality }
@@ -139,6 +149,8 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 		t.Errorf("the quality is %+v, expected one group whose 7-day mean has no error beyond the noise", q)
 	}
 	s.checkDemandForecast("forecast --backup "+backupPath+" --weather "+weatherPath, day)
+	laterWeatherPath := s.writeFile(formatHourlyFile("temperature_c", 90, 4))
+	s.expectFailure("forecast --backup "+backupPath+" --weather "+laterWeatherPath+" --date "+formatMeasuredDay(89), "no readings within 7 days of that season")
 }
 
 func (s operatorShell) checkDemandForecast(commandLine string, homeKWh []float32) {
@@ -151,20 +163,20 @@ func (s operatorShell) checkDemandForecast(commandLine string, homeKWh []float32
 		}
 		return rows[1:]
 	}
-	for hour, row := range readRows(" --date 2025-02-20 --time-zone Europe/Berlin") {
+	for hour, row := range readRows(" --date " + formatMeasuredDay(50) + " --time-zone Asia/Tokyo") {
 		actual, _ := strconv.ParseFloat(row[3], 64)
 		noiseSD, _ := strconv.ParseFloat(row[4], 64)
 		expected := 2 * measuredRosterSize * float64(homeKWh[hour])
-		if row[0] != fmt.Sprintf("2025-02-20T%02d:00:00+01:00", hour) || math.Abs(actual-expected) > 7*noiseSD || noiseSD > 150 {
+		if row[0] != fmt.Sprintf("%sT%02d:00:00+09:00", formatMeasuredDay(50), hour) || math.Abs(actual-expected) > 7*noiseSD || noiseSD > 150 {
 			s.t.Errorf("hour %d has the row %v, expected %v kWh within the noise", hour, row, expected)
 		}
 	}
 	totalPath := s.writeFile(formatHourlyFile("kwh", 59, 123456))
-	for _, row := range readRows(" --date 2025-02-20 --total " + totalPath) {
+	for _, row := range readRows(" --date " + formatMeasuredDay(50) + " --total " + totalPath) {
 		if row[3] != "123456.000" {
 			s.t.Errorf("the row %v is not scaled to the total", row)
 		}
 	}
-	s.expectFailure(commandLine+" --total "+totalPath, "its last day, 2025-03-01", "has no values on 2025-03-01")
-	s.expectFailure(commandLine+" --date 2025-03-02", "no complete day 2025-03-02")
+	s.expectFailure(commandLine+" --total "+totalPath, "its last day, "+formatMeasuredDay(59), "has no values on "+formatMeasuredDay(59))
+	s.expectFailure(commandLine+" --date "+formatMeasuredDay(60), "no complete day "+formatMeasuredDay(60))
 }
