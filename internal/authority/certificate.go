@@ -35,7 +35,7 @@ func checkNodeName(name string) error {
 }
 
 // IssueServer returns the PEM file of a server: a certificate of DefaultValidity, its new private
-// key and the deployment's receipt key. [identity.ParseNode] reads it.
+// key, the deployment's receipt key and the keyring. [identity.ParseNode] reads it.
 func (a *Authority) IssueServer(name string) ([]byte, error) {
 	return a.Issue(identity.RoleServer, name, DefaultValidity)
 }
@@ -67,7 +67,8 @@ func (a *Authority) Issue(role identity.Role, name string, validity time.Duratio
 		}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{identity.ServerName}
-		return certifyNewKey(template, a, a.receiptSeed[:])
+		file, err := certifyNewKey(template, a, a.receiptSeed[:])
+		return append(file, keyring.EncodePEM()...), err
 	default:
 		return nil, fmt.Errorf("role is %v, expected server or operator", role)
 	}

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -44,6 +45,9 @@ type Node struct {
 	trust         *Trust
 	certificate   tls.Certificate
 	receiptSigner *Signer
+	// issuanceKeyring is the keyring under which the file was issued, if the file has it. The node applies its revocations to its peers.
+	// The trust does not adopt it, because it may never be published.
+	issuanceKeyring *Keyring
 }
 
 // LoadNode reads a node's PEM file; see [ParseNode].
@@ -60,7 +64,7 @@ func LoadNode(path string, trust *Trust) (*Node, error) {
 }
 
 // ParseNode decodes the PEM blocks of a certificate, its private key and, for a server, the receipt
-// key. The certificate must be issued by trust's authority, be valid now and not be revoked.
+// key and an optional keyring. The certificate must be issued by trust's authority, be valid now and not be revoked.
 func ParseNode(data []byte, trust *Trust) (*Node, error) {
 	certificate, err := tls.X509KeyPair(data, data)
 	if err != nil {
@@ -72,6 +76,9 @@ func ParseNode(data []byte, trust *Trust) (*Node, error) {
 		return nil, fmt.Errorf("verify certificate %q against authority %v: %w", node.GetName(), trust.key, err)
 	}
 	if err := node.CheckRevocation(); err != nil {
+		return nil, err
+	}
+	if node.issuanceKeyring, err = parseKeyring(data, trust.key); err != nil {
 		return nil, err
 	}
 	if node.GetRole() == RoleServer {
@@ -125,13 +132,17 @@ func (n *Node) NewPeerServerTLS() *tls.Config {
 	config := n.newServerTLS()
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = n.trust.roots
-	config.VerifyConnection = n.trust.checkPeerRevocation
+	config.VerifyConnection = n.checkPeerRevocation
 	return config
 }
 
 // NewPeerClientTLS returns a new configuration for connecting to a server with the node's certificate.
 func (n *Node) NewPeerClientTLS() *tls.Config {
 	config := n.trust.NewClientTLS()
-	config.Certificates = []tls.Certificate{n.certificate}
+	config.Certificates, config.VerifyConnection = []tls.Certificate{n.certificate}, n.checkPeerRevocation
 	return config
+}
+
+func (n *Node) checkPeerRevocation(state tls.ConnectionState) error {
+	return cmp.Or(n.trust.checkPeerRevocation(state), n.issuanceKeyring.checkRevocation(state.PeerCertificates[0]))
 }

@@ -66,23 +66,37 @@ func ParseTrust(data []byte) (*Trust, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(root)
-	trust, keyring := &Trust{key: PublicKey(key), root: root, roots: roots}, new(Keyring)
-	if encoded, found := FindPEMBlock(data, KeyringBlockType); found || bytes.Contains(data, []byte(KeyringBlockType)) { // pem skips a damaged block
-		if err := cmp.Or(wire.Unmarshal(encoded, keyring), keyring.Verify(trust.key)); err != nil {
-			return nil, fmt.Errorf("parse keyring: %w", err)
-		}
+	trust := &Trust{key: PublicKey(key), root: root, roots: roots}
+	keyring, err := parseKeyring(data, trust.key)
+	if err != nil {
+		return nil, err
 	}
 	trust.keyring.Store(keyring)
 	return trust, nil
 }
 
+// parseKeyring decodes the PEM block of a keyring. Without one, it returns the zero value.
+func parseKeyring(data []byte, authority PublicKey) (*Keyring, error) {
+	keyring := new(Keyring)
+	if encoded, found := FindPEMBlock(data, KeyringBlockType); found || bytes.Contains(data, []byte(KeyringBlockType)) { // pem skips a damaged block
+		if err := cmp.Or(wire.Unmarshal(encoded, keyring), keyring.Verify(authority)); err != nil {
+			return nil, fmt.Errorf("parse keyring: %w", err)
+		}
+	}
+	return keyring, nil
+}
+
+// EncodePEM returns the keyring's PEM block, or nil for the zero value.
+func (k *Keyring) EncodePEM() []byte {
+	if k.Sequence == 0 {
+		return nil
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: KeyringBlockType, Bytes: wire.Marshal(k)})
+}
+
 // EncodePEM is the inverse of [ParseTrust].
 func (t *Trust) EncodePEM() []byte {
-	data := pem.EncodeToMemory(&pem.Block{Type: CertificateBlockType, Bytes: t.root.Raw})
-	if keyring := t.GetKeyring(); keyring.Sequence > 0 {
-		data = append(data, pem.EncodeToMemory(&pem.Block{Type: KeyringBlockType, Bytes: wire.Marshal(keyring)})...)
-	}
-	return data
+	return append(pem.EncodeToMemory(&pem.Block{Type: CertificateBlockType, Bytes: t.root.Raw}), t.GetKeyring().EncodePEM()...)
 }
 
 // Clone returns a trust that adopts keyrings independently of t.
