@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 )
+
+// ErrObsoleteTask is returned by [Registry.RepeatTask] for a policy that servers no longer run.
+var ErrObsoleteTask = errors.New("the latest task was signed before the upgrade")
 
 // RevokeCertificates revokes the certificates in nodeFiles, and every certificate that has so far been issued to
 // one of names. [Registry.GetCurrentTask] and the trust file then carry the new keyring.
@@ -53,6 +57,9 @@ func (r *Registry) RotateReceiptKey() error {
 	}
 	var receiptSeed [ed25519.SeedSize]byte
 	rand.Read(receiptSeed[:])
+	if r.GetTrust().GetKeyring().IsReceiptKeyRetired(r.authority.GetReceiptKey()) { // no task can be signed first
+		return r.extendKeyring(&added, receiptSeed)
+	}
 	return r.extendPublishableKeyring(&added, receiptSeed)
 }
 
@@ -61,7 +68,7 @@ func newRetirement(p *policy.Policy) identity.RetiredReceiptKey {
 	return identity.RetiredReceiptKey{Key: p.ReceiptKey, LastTaskSequence: p.Sequence}
 }
 
-// RepeatTask signs the latest policy, with its lease and its pilot's meters, as the next task, or returns [ErrNoTask].
+// RepeatTask signs the latest policy, with its lease and its pilot's meters, as the next task, or returns [ErrNoTask] or [ErrObsoleteTask].
 func (r *Registry) RepeatTask() (*policy.Task, error) {
 	var state taskState
 	var enrollments enrollmentList
@@ -70,6 +77,8 @@ func (r *Registry) RepeatTask() (*policy.Task, error) {
 		return nil, err
 	case state.policy == nil:
 		return nil, ErrNoTask
+	case state.policy.IsObsolete():
+		return nil, ErrObsoleteTask
 	case state.getNextSequence(enrollments) > state.policy.Sequence+1:
 		return nil, fmt.Errorf("the fleet has outgrown the policy of task %d", state.policy.Sequence)
 	}

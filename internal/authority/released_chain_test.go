@@ -49,3 +49,19 @@ func TestRecoveredReleasedTaskExemptsNoTaskWithAChain(t *testing.T) {
 		expectError(t, protocol.CheckTaskDescentAtMeter(restricted, stale), "does not descend")
 	})
 }
+
+func TestRecoveryOfAMissedRotationAfterTheUpgradeCanSignAgain(t *testing.T) {
+	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
+		current, older := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority"))), mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+		defer current.Close()
+		defer older.Close()
+		mustSucceed(current.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
+		releasedtest.Check(t, current.RotateReceiptKey())
+		mustSucceed(older.RecoverKeyring(current.GetTrust()))
+		releasedtest.Check(t, older.RotateReceiptKey())
+		_, err := older.RepeatTask()
+		expectError(t, err, "before the upgrade")
+		task := mustSucceed(older.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
+		releasedtest.Check(t, current.GetTrust().GetKeyring().CheckSuccessor(&task.Keyring))
+	})
+}

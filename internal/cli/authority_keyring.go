@@ -55,7 +55,7 @@ valid, and homes keep the budget that they have spent. See docs/recovery.md.`,
 	}
 	a.setKeyringAction(command, (*authority.Registry).RepeatTask, func(registry *authority.Registry, _ []string) (string, error) {
 		return "Replaced the receipt key. Next, run `blindcohort operator pause`, and wait until `blindcohort status` shows no open round. " +
-				"Then renew every server's file, restart the servers, and run `blindcohort operator task` and `blindcohort operator resume`.",
+				"Then renew every server's file, restart the servers, and run `blindcohort operator task` and `blindcohort operator resume --rounds 1`.",
 			registry.RotateReceiptKey()
 	})
 	return command
@@ -77,9 +77,13 @@ func (a *authorityCommands) setKeyringAction(
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s\nWrote %s.\n", a.completeCommands(text, path), filepath.Join(a.directory, authority.TrustFileName))
 		task, err := signTask(registry)
-		if errors.Is(err, authority.ErrNoTask) {
+		switch {
+		case errors.Is(err, authority.ErrNoTask):
 			return nil
-		} else if err != nil {
+		case errors.Is(err, authority.ErrObsoleteTask):
+			fmt.Fprintln(command.OutOrStdout(), a.completeCommands("The latest task was signed before the upgrade, so first sign a new one with `blindcohort authority task`.", path))
+			return nil
+		case err != nil:
 			return fmt.Errorf("the change is recorded, but needs a new task from `blindcohort authority task`: %w", err)
 		}
 		return a.writeSignedTask(command, registry, path, task)

@@ -122,7 +122,7 @@ func TestEverySuggestedCommandRunsInBothLayouts(t *testing.T) {
 		t.Skip("starts two clusters")
 	}
 	commands := listSuggestedCommands(offlineSession{t})
-	if !slices.Contains(commands, "`blindcohort operator resume`") {
+	if !slices.Contains(commands, "`blindcohort operator resume --rounds 1`") {
 		t.Fatalf("the source quotes only %q", commands)
 	}
 	for name, authorityDirectory := range map[string]string{"cluster init": "authority", "cluster": "cluster/authority"} {
