@@ -22,10 +22,11 @@ func MarkAsDaemon(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// ConfigureRoot makes command the root of a program.
+// ConfigureRoot makes command the root of a program. It must have all its subcommands and flags.
 func ConfigureRoot(command *cobra.Command) *cobra.Command {
 	command.Version = fmt.Sprintf("%s (%s, %s/%s)", buildinfo.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	command.SilenceUsage, command.SilenceErrors = true, true
+	makeIntegerFlagsDecimal(command)
 	return command
 }
 
