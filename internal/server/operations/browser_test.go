@@ -155,3 +155,15 @@ func TestDashboardFitsPhoneAndKeepsScrollAndFocus(t *testing.T) {
 	b.expectUpdate(f)
 	b.expectTrue(`scrollY >= 900 && document.activeElement === document.querySelector("header a")`)
 }
+
+func TestNarrowDashboardNeitherOverlapsCellsNorBreaksCommands(t *testing.T) {
+	f, b, status := newFixture(t), newBrowser(t), newStatus(t)
+	status.History[0].IsMeasurement, status.WaitingFor = true, "`blindcohort operator resume --rounds 1`"
+	f.status.Store(status)
+	b.runAction(chromedp.Navigate(f.URL + "/?static"))
+	for _, width := range []int64{768, 390, 320} {
+		b.runAction(chromedp.EmulateViewport(width, 800))
+		b.expectTrue(`[...document.querySelectorAll(".rounds th")].every(cell => cell.scrollWidth <= cell.clientWidth)`)
+		b.expectTrue(`document.querySelector(".waiting code").getClientRects().length === 1`)
+	}
+}

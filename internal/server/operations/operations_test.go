@@ -258,3 +258,14 @@ func TestDashboardRendersWithoutTask(t *testing.T) {
 	f.expectPage(t, "/", http.StatusOK, "No task yet", "badge setup")
 	f.expectPage(t, "/metrics", http.StatusOK, `blindcohort_training_state{state="setup"} 1`)
 }
+
+func TestBadgeAndTitleShowAnOutageWhileTrainingIsAtRest(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []uint32{3, 1001} {
+		status := newStatus(t)
+		status.Phase, status.Step, status.RemainingRoundCount = "idle", step, 0
+		status.Groups = append(status.Groups, control.GroupStatus{Name: "shard-1"})
+		f.status.Store(status)
+		f.expectPage(t, "/", http.StatusOK, "<title>outage · ", `class="badge outage">outage<`)
+	}
+}

@@ -18,6 +18,14 @@ func listOutages(status *control.Status) (outages []string) {
 	return outages
 }
 
+// GetUrgentState returns the report's state, or [StateOutage] if training is at rest during an outage, in which meters may get no models.
+func (r *Report) GetUrgentState() State {
+	if len(r.Outages) > 0 && (r.State == StatePaused || r.isFinished()) {
+		return StateOutage
+	}
+	return r.State
+}
+
 // listDegradationWarnings names each degraded replica, and the remedy.
 func listDegradationWarnings(status *control.Status) (warnings []string) {
 	for _, member := range ListReplicas(status) {
