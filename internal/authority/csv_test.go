@@ -51,11 +51,12 @@ func TestReadEnrollmentsNamesTheLineAndCause(t *testing.T) {
 	request := newRequests(7, 1)[0]
 	valid, key := "Title\n"+formatRequests([]Enrollment{request})+"\n", request.Keys.SigningKey.String()
 	for text, expected := range map[string]string{
-		"":                                         "no header",
-		"\xff\xfem\x00e\x00t\x00":                  "expected UTF-8",
-		strings.Repeat("x", 1<<17):                 "no header",
-		formatRequests(nil):                        "no meters follow the header on line 1",
-		"meter_id,signing_key,eligible\n":          "line 1: the header has no column vrf_key",
+		"":                                "no header",
+		"\xff\xfem\x00e\x00t\x00":         "expected UTF-8",
+		strings.Repeat("x", 1<<17):        "no header",
+		formatRequests(nil):               "no meters follow the header on line 1",
+		"meter_id,signing_key,eligible\n": "line 1: the header has no column vrf_key",
+		"8," + key + "," + key + ",true\n" + valid: "line 1: a data row precedes the header",
 		"meter_id,meter_id\n":                      "the column meter_id twice",
 		valid + "8," + key:                         "line 5: the row has 2 fields and no vrf_key",
 		valid + "8,\"" + key:                       "line 5: extraneous or missing \"",

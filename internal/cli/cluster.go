@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -95,10 +96,18 @@ func isInterruptedInit(spec localcluster.Spec) bool {
 	return err == nil && string(content) == formatInitArguments(spec)
 }
 
+// hasClusterFile reports whether a new cluster would overwrite a file in directory.
+func hasClusterFile(directory string) bool {
+	return slices.ContainsFunc([]string{localcluster.TrustFileName, localcluster.OperatorFileName, "*/*/server.pem", "*/*/server.toml"}, func(pattern string) bool {
+		paths, _ := fs.Glob(os.DirFS(filepath.Clean(directory)), pattern) // the patterns are valid
+		return len(paths) > 0
+	})
+}
+
 // checkNewLayout refuses a spec before anything is written.
 func checkNewLayout(spec localcluster.Spec) error {
-	switch _, err := os.Stat(filepath.Join(spec.Directory, localcluster.TrustFileName)); {
-	case err == nil && !isInterruptedInit(spec):
+	switch {
+	case hasClusterFile(spec.Directory) && !isInterruptedInit(spec):
 		return fmt.Errorf("%s already holds a cluster", spec.Directory)
 	case spec.ShardCount < 1 || spec.ShardCount > 256:
 		return fmt.Errorf("--shards is %d, expected 1 to 256", spec.ShardCount)

@@ -27,3 +27,14 @@ func TestKilledClusterInitCanBeRepeated(t *testing.T) {
 	s.expectSuccess(commandLine)
 	s.expectRefusal(commandLine, "already holds a cluster")
 }
+
+func TestClusterInitKeepsTheKeysOfADirectoryWithoutATrustFile(t *testing.T) {
+	const commandLine = "cluster init --hosts a.example,b.example,c.example"
+	s := newOfflineSession(t)
+	s.expectSuccess("authority init")
+	s.expectSuccess(commandLine)
+	for _, name := range []string{"trust.pem", "operator.pem"} {
+		s.requireNoError(os.Remove("cluster/" + name))
+		s.expectRefusal(commandLine, "already holds a cluster")
+	}
+}

@@ -129,7 +129,7 @@ resumes training or clears a halt.`,
 			}
 		}
 		if window.HasRoundsPerDay = command.Flags().Changed("rounds-per-day"); window != (control.WindowChange{}) {
-			if err := window.Validate(); err != nil {
+			if err := cmp.Or(window.Validate(), checkScheduleChange(ctx, client, &change)); err != nil {
 				return err
 			}
 			if err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ChangeWindow(ctx, &window) }); err != nil {
@@ -158,4 +158,16 @@ resumes training or clears a halt.`,
 		return nil
 	})
 	return command
+}
+
+// checkScheduleChange returns the refusal that change would get, so that the window's change is not committed without it.
+func checkScheduleChange(ctx context.Context, client *operator.Client, change *control.ScheduleChange) error {
+	if change.FieldMask == 0 {
+		return nil
+	}
+	report, err := client.GetReport(ctx)
+	if err != nil {
+		return fmt.Errorf("read the schedule: %w", err)
+	}
+	return new(change.MergeInto(report.Schedule)).Validate()
 }

@@ -146,3 +146,20 @@ func TestReplacementGuardReportsAStoppedReplicaAndItsReasonAtATimeout(t *testing
 		})
 	}
 }
+
+func TestMetersMaySleepWithoutBeingCounted(t *testing.T) {
+	now, unsampled := time.Unix(1e9, 0), new(policy.Policy)
+	for name, test := range map[string]struct {
+		status   control.Status
+		expected bool
+	}{
+		"rounds that follow each other":   {control.Status{Policy: unsampled, Draws: new(control.DrawStatus)}, false},
+		"a sampled task":                  {control.Status{Policy: &policy.Policy{SampleFraction: 0.1}}, true},
+		"the successor of a sampled task": {control.Status{Policy: unsampled, Draws: &control.DrawStatus{NextTime: now.Add(time.Hour)}}, true},
+		"a closed window":                 {control.Status{Policy: unsampled, WindowOpeningTime: now.Add(time.Hour)}, true},
+	} {
+		if test.status.Time = now; mayHaveSleepingMeters(&test.status) != test.expected {
+			t.Errorf("%s: mayHaveSleepingMeters is %v", name, !test.expected)
+		}
+	}
+}

@@ -38,7 +38,7 @@ func NewReader(input io.Reader, schema Schema) (*Reader, error) {
 	}
 	isDataRow := func(row []string) bool {
 		_, isInteger := ParseUint32(row[0])
-		return schema.IsHeaderOptional && isInteger && len(row) == len(schema.Columns)
+		return isInteger && (len(row) == len(schema.Columns) || len(row) > len(schema.Columns) && !schema.IsHeaderOptional)
 	}
 	rows, err := text.FindHeader(func(row []string, _ int, _ rune) bool {
 		return isDataRow(row) || len(row) > 1 && len(findColumns(row, schema.Columns[0])) > 0
@@ -50,7 +50,10 @@ func NewReader(input io.Reader, schema Schema) (*Reader, error) {
 	}
 	rows.UseStrictQuotes()
 	r := &Reader{HeaderLine: rows.Line, schema: schema, rows: rows}
-	if isDataRow(rows.Header) {
+	if isDataRow(rows.Header) && len(findColumns(rows.Header, schema.Columns[0])) == 0 {
+		if !schema.IsHeaderOptional {
+			return nil, fmt.Errorf("line %d: a data row precedes the header, expected the columns %s first", r.HeaderLine, strings.Join(schema.Columns, ","))
+		}
 		r.firstRow, rows.Header = rows.Header, schema.Columns
 	}
 	for _, column := range schema.Columns {

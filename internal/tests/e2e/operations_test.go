@@ -260,6 +260,8 @@ func TestOperatorControlsRounds(t *testing.T) {
 	s.expectFailure("operator abandon", "is not open")
 	s.expectFailure("operator resume --rounds 0", "--rounds is 0")
 	s.expectFailure("operator schedule --upload-window 2h", "must exceed")
+	s.expectFailure("operator schedule --upload-window 2h --rounds-per-day 1", "must exceed")
+	s.expectSuccess("operator schedule", "rounds-per-day    unlimited")
 	s.expectFailure("operator add-shard "+s.Layout.Groups[0][0].PeerListenAddress, "expected one of a shard")
 	s.expectFailure("operator backup "+s.Layout.Groups[0][0].ConfigPath, "was not overwritten")
 
@@ -293,6 +295,7 @@ func TestOperatorControlsRounds(t *testing.T) {
 	if state := s.getReport().State; state != overview.StateHalted {
 		t.Errorf("state is %q, expected %q", state, overview.StateHalted)
 	}
+	s.expectSuccess("status", "`blindcohort operator resume --rounds 1 ")
 }
 
 func TestAddShardRefusesDuplicateName(t *testing.T) {
