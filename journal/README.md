@@ -114,6 +114,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Status](meter-status.md) | Report every problem, and restart the worker | A revoked meter had looked healthy |
 | [Learner process](learner-process.md) | One process per round | Its exit frees every secret |
 | [Live readings](live-readings.md) | A spool file | A pipe holds only 1,800 rows while the worker is stopped |
+| [The spool as a log](spool-as-a-log.md) | A table of intervals, and labelled segments for a stream | A trim by position deleted 150 confirmed days |
 
 ## Learning and readings
 

@@ -11,7 +11,7 @@ except for 0.5 s in every 30 s, and for up to two hours while the meter holds a 
 |---|---|
 | The worker inherits standard input | Rejected without a build. A pipe holds 64 KiB, or about 1,800 rows, so the source would block, and a restart would lose the pipe's rows. |
 | The meter forwards the rows | Rejected. Its timing and its heap would depend on the readings. |
-| A spool file that the source, or a third process, appends to | Chosen. The worker needs no second reader, and the rules for rotation, duplicates and faulty rows apply unchanged. |
+| A spool file that the source, or a third process, appends to | Chosen. The worker needs no second reader, and the rules for rotation, duplicates and faulty rows apply unchanged. That lost readings, so [the spool is now a log](spool-as-a-log.md). |
 
 The worker parses the whole file after each change, so the spool must stay short. Dropping rows by size alone would lose the start of a backfill: 400 days of minutes
 are about 30 MB. The worker therefore records how much it has stored, and the writer drops only that. The worker takes no lock, because it may be stopped while it holds one.

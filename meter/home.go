@@ -19,9 +19,6 @@ import (
 	"blindcohort/internal/meter/worker"
 )
 
-// headerFormat has the interval as a title, so that rows of different lengths never overlap in one file.
-const headerFormat = "Interval of %v\nstart,end,net_kwh\n"
-
 // ErrNoForecast means that the meter has not written a forecast yet. [Meter.ListProblems] says why.
 var ErrNoForecast = errors.New("meter: there is no forecast yet")
 
@@ -51,21 +48,32 @@ type Forecast struct {
 // Problem is a reason to look at the meter. docs/meter.md lists the codes.
 type Problem struct{ Code, Message string }
 
-// AddReadings durably stores readings, or none of them if one is invalid. They may be in any order, and a later reading
-// replaces an earlier one of the same interval. They count from the next refresh on.
+// AddReadings durably stores readings, which may be in any order. They count from the next refresh on. A later reading
+// replaces an earlier one of the same interval, and changes its hour if that is among the last 400 days of readings. An hour
+// counts once its readings cover it, even if they were added under different values of [Config.ReadingInterval].
+//
+// If a reading is invalid, or the disk or the spool is full, AddReadings returns an error and drops nothing that it has
+// confirmed. A call that fails or is interrupted stores all of its readings or none, so it may be repeated.
 func (m *Meter) AddReadings(ctx context.Context, readings ...Reading) error {
-	interval, rows := m.config.ReadingInterval, []byte(nil)
+	batch := spool.Batch{Readings: make([]spool.Reading, len(readings)), Interval: m.config.ReadingInterval, Now: time.Now()}
 	for index, r := range readings {
+		if r.Start.Before(spool.MinStart) || r.Start.After(spool.MaxStart) {
+			return fmt.Errorf("meter: reading %d starts at %v, expected a year from %d to %d; check the clock", index, r.Start, spool.MinStart.Year(), spool.MaxStart.Year())
+		}
 		_, offset := r.Start.In(m.zone).Zone()
-		if clock := r.Start.Add(time.Duration(offset) * time.Second); !clock.Truncate(interval).Equal(clock) || r.Start.Unix() < 0 {
-			return fmt.Errorf("meter: reading %d starts at %v, expected a multiple of the ReadingInterval %v after 1970", index, r.Start, interval)
+		if clock := r.Start.Add(time.Duration(offset) * time.Second); !clock.Truncate(batch.Interval).Equal(clock) {
+			return fmt.Errorf("meter: reading %d starts at %v, expected a multiple of the ReadingInterval %v", index, r.Start, batch.Interval)
 		}
 		if math.IsInf(r.KWh, 0) || math.IsNaN(r.KWh) {
 			return fmt.Errorf("meter: reading %d has KWh %v, expected a finite value", index, r.KWh)
 		}
-		rows = fmt.Appendf(rows, "%s,%s,%.6f\n", r.Start.UTC().Format(time.RFC3339), r.Start.Add(interval).UTC().Format(time.RFC3339), r.KWh)
+		batch.Readings[index] = spool.Reading(r)
 	}
-	return spool.AppendRows(ctx, m.config.StateDirectory, fmt.Appendf(nil, headerFormat, interval), rows)
+	batch.FindFirstStart = func() time.Time { return worker.LoadFirstStart(m.config.StateDirectory, m.zone) }
+	if err := spool.New(m.config.StateDirectory).AddReadings(ctx, batch); err != nil {
+		return fmt.Errorf("meter: store the readings: %w", err)
+	}
+	return nil
 }
 
 // GetForecast returns the newest forecast, or [ErrNoForecast].

@@ -47,7 +47,7 @@ func TestReadingsReachTheHistory(t *testing.T) {
 	newReading := func(hour int, kWh float64) Reading {
 		return Reading{start.Add(time.Duration(hour) * time.Hour).UTC(), kWh}
 	}
-	for _, invalid := range []Reading{{}, newReading(0, math.Inf(1)), newReading(0, math.NaN()), {start.Add(30 * time.Minute), 1}, {start.Add(1), 1}} {
+	for _, invalid := range []Reading{{}, newReading(0, math.Inf(1)), newReading(0, math.NaN()), {start.Add(30 * time.Minute), 1}, {start.Add(1), 1}, {start.AddDate(-56, 0, 1), 1}, {start.AddDate(80, 0, 0), 1}} {
 		if m.AddReadings(t.Context(), newReading(100, 9), invalid) == nil {
 			t.Errorf("%v was accepted", invalid)
 		}

@@ -88,7 +88,13 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
 		}
 		if isSpooler {
-			if err := spool.CopyStream(context.WithoutCancel(command.Context()), options.StateDirectory, command.InOrStdin(), readingsOptions, options.Logger); err != nil {
+			if err := spool.New(options.StateDirectory).CopyStream(context.WithoutCancel(command.Context()), spool.Stream{
+				Input:         command.InOrStdin(),
+				Settings:      spool.Settings{ID: worker.ComputeSettingsID(*readingsOptions), Options: readingsOptions},
+				Checkpoint:    os.NewFile(daemon.SpoolerCheckpointDescriptor, "checkpoint"),
+				LoadErasureID: func() int64 { return worker.LoadErasureID(options.StateDirectory) },
+				Logger:        options.Logger,
+			}); err != nil {
 				return fmt.Errorf("the meter goes on without standard input: %w", err)
 			}
 			options.Logger.Info("standard input has ended; the meter goes on with its history")

@@ -121,6 +121,8 @@ type collector struct {
 	endOfDayCount, midnightCount int
 	// sectionErr is about the first title of a growing file that may start a section, or may be a log message.
 	sectionErr error
+	// dateOrder is that of a table's dates, once it is read.
+	dateOrder string
 
 	meters      []*meter
 	metersByKey map[string]*meter
@@ -270,6 +272,9 @@ func (c *collector) finish() (*File, error) {
 		return c.buildFile()
 	}
 	m := c.meters[0]
+	if location, hasRows := c.dropErasedRows(m); !hasRows {
+		return newEmptyFile(location), nil
+	}
 	c.addKnownChannels(m)
 	file, err := c.buildFile()
 	if c.checkCanceled() != nil {

@@ -28,6 +28,8 @@ type hourBin struct {
 	line      uint32
 	// isVoid means that some of the hour's energy is unknown, and lacksChannel that a required channel is absent.
 	isVoid, lacksChannel bool
+	// hasFault means that a faulty value makes the hour void.
+	hasFault bool
 }
 
 func (b *hourBin) isComplete() bool {
@@ -111,6 +113,26 @@ func (h *hourGrid) addSegment(ch *channel, g segment) {
 			bin.importKWh += kWh
 		}
 	}
+}
+
+// markFault records that the energy of g is unknown because of a faulty value.
+func (h *hourGrid) markFault(g segment) {
+	for _, bin := range h.iterateBins(g.alignToHours(g.offsetMinutes)) {
+		bin.hasFault = true
+	}
+}
+
+// selectFaultyHours returns those of the ascending localHours that have a fault.
+func (h *hourGrid) selectFaultyHours(localHours []int32) (faulty []int32) {
+	for _, bin := range h.bins {
+		if bin.hasFault {
+			if _, isFound := slices.BinarySearch(localHours, bin.localHour); isFound {
+				faulty = append(faulty, bin.localHour)
+			}
+		}
+	}
+	slices.Sort(faulty)
+	return faulty
 }
 
 // coverSegment records that the meter has data during g. The clocks may change within a long segment, so

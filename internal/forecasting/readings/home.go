@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	// homeCapacity is the number of values of one channel that fit a meter's memory. It holds
 	// homeDayCount days of 5-minute intervals; of shorter intervals, fewer days are kept.
 	homeCapacity = 1 << 17
-	// maxClockSkewMinutes is how far after the caller's time an interval may start.
-	maxClockSkewMinutes = 60
+	// MaxClockSkew is how far after the caller's time an interval may start.
+	MaxClockSkew = time.Hour
 	// Up to maxIsolatedRowCount rows that follow all others by more than minIsolationMinutes are
 	// taken for wrong dates. Readings that resume after an outage count as soon as there are more.
 	maxIsolatedRowCount = 3
@@ -41,7 +42,16 @@ type Home struct {
 	// VoidIndexes lists the hours that have rows but no value, and that no row before the file's start could
 	// complete. They ascend, count from the first hour of Hourly, and may lie outside it.
 	VoidIndexes []int
-	Tail        Tail
+	// FaultyIndexes is the part of VoidIndexes whose cause is a faulty value, and not an absent row.
+	FaultyIndexes []int
+	// FirstCoveredIndex is the first hour that starts after every channel has had a row. Earlier hours may be missing
+	// only because the file was trimmed.
+	FirstCoveredIndex int
+	// FirstReliableIndex is the first hour whose value no row before the file's start could change.
+	FirstReliableIndex int
+	// DateOrder is that of the options, or the one that the dates have shown. It is empty if there is none.
+	DateOrder string
+	Tail      Tail
 }
 
 // LoadGrowingFile is like [Load] for a file with one meter, or with one that options.MeterID selects,
@@ -56,8 +66,7 @@ type Home struct {
 // The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
 // which stops the work within milliseconds.
 func LoadGrowingFile(ctx context.Context, path string, options Options, now time.Time, previousTail Tail) (*Home, error) {
-	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
-	s := settings{Options: options, isGrowing: true, now: now, previousTail: previousTail, checkCanceled: ctx.Err}
+	s := newGrowingSettings(ctx, options, now, previousTail)
 	info, err := StatRegularFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("readings: %w", err)
@@ -67,11 +76,67 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 	if err != nil {
 		return nil, err
 	}
-	isProvisional := s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
+	home := file.newHome()
+	home.IsProvisional = s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
+	return home, nil
+}
+
+// ReadWindow is like [LoadGrowingFile] for whole lines of a longer input. The caller limits their number, so no
+// row is dropped to limit the memory.
+func ReadWindow(ctx context.Context, input io.ReadSeeker, options Options, now time.Time, previousTail Tail) (*Home, error) {
+	s := newGrowingSettings(ctx, options, now, previousTail)
+	s.isWindow = true
+	file, err := readGrowingFile(input, s)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return file.newHome(), nil
+}
+
+// Hour is the net import of the 60 minutes from StartMinute, which counts from 1970-01-01 in UTC.
+type Hour struct {
+	StartMinute int32
+	KWh         float64
+}
+
+// ConvertHours is like [LoadGrowingFile] for ascending hours of the clock of options.TimeZone. There may be none.
+func ConvertHours(ctx context.Context, hours []Hour, options Options) (*Home, error) {
+	c := newCollector(newGrowingSettings(ctx, Options{TimeZone: options.TimeZone, RecentDayCount: options.RecentDayCount}, time.Time{}, Tail{}))
+	if len(hours) == 0 {
+		return newEmptyFile(options.TimeZone).newHome(), nil
+	}
+	c.setIntervalFormat("", csvfile.BaseUTC)
+	ch := &channel{name: "net_kwh", samples: make([]sample, len(hours))}
+	for index, hour := range hours {
+		ch.samples[index] = sample{value: hour.KWh, minute: hour.StartMinute, intervalMinutes: 60}
+	}
+	c.dropOldSamples(hours[len(hours)-1].StartMinute, ch)
+	c.meters, c.sampleCount = []*meter{{channels: []*channel{ch}}}, len(hours)
+	file, err := c.buildFile()
+	if err != nil {
+		return nil, err
+	}
+	return file.newHome(), nil
+}
+
+func newGrowingSettings(ctx context.Context, options Options, now time.Time, previousTail Tail) settings {
+	options.RecentDayCount = cmp.Or(options.RecentDayCount, homeDayCount)
+	return settings{Options: options, isGrowing: true, now: now, previousTail: previousTail, checkCanceled: ctx.Err}
+}
+
+// newEmptyFile returns a growing file whose rows give no hour.
+func newEmptyFile(location *time.Location) *File {
+	return &File{homes: []Hourly{{Start: time.Date(2000, time.January, 1, 0, 0, 0, 0, location)}}}
+}
+
+func (f *File) newHome() *Home {
+	hourly := &f.homes[0]
+	firstHour := hourly.getFirstHour()
 	return &Home{
-		Hourly: &file.homes[0], End: file.summary.End, Warnings: file.warnings, Incomplete: file.incomplete, IsProvisional: isProvisional,
-		VoidIndexes: file.voidIndexes, Tail: file.tail,
-	}, nil
+		Hourly: hourly, End: f.summary.End, Warnings: f.warnings, Incomplete: f.incomplete, DateOrder: f.dateOrder, Tail: f.tail,
+		VoidIndexes: listVoidIndexes(hourly, f.rowHours), FaultyIndexes: listVoidIndexes(hourly, f.faultyHours),
+		FirstCoveredIndex: int(f.firstCoveredHour) - firstHour, FirstReliableIndex: int(f.firstReliableHour) - firstHour,
+	}
 }
 
 // reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice
@@ -86,7 +151,7 @@ func (c *collector) reserveHomeCapacity(m *meter, full *channel) {
 	if capacity := min(expectedCount*9/8, homeCapacity); cap(full.samples) < capacity*15/16 {
 		full.samples = append(make([]sample, 0, capacity), full.samples...)
 	}
-	if c.RecentDayCount <= homeDayCount && len(full.samples) > homeCapacity*15/16 {
+	if !c.isWindow && c.RecentDayCount <= homeDayCount && len(full.samples) > homeCapacity*15/16 {
 		c.RecentDayCount = min(c.RecentDayCount, max(minHomeDayCount, dayCount*7/8))
 		c.addWarning(WarningHistoryLimit, last.line, "only the last %d days are used, to limit memory", c.RecentDayCount)
 		c.dropOldSamples(m.lastMinute, full)
@@ -98,7 +163,7 @@ func (c *collector) isFuture(s *sample) bool {
 	if c.now.IsZero() {
 		return false
 	}
-	limit := c.now.Unix()/60 + maxClockSkewMinutes
+	limit := c.now.Add(MaxClockSkew).Unix() / 60
 	if c.timeBase == csvfile.BaseWallClock && c.TimeZone != nil {
 		limit += int64(c.zone.getOffset(int32(limit)))
 	}

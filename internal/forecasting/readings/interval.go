@@ -256,6 +256,7 @@ func (r *intervalRows) addSegments(ch *channel) error {
 func (r *intervalRows) addRowSegment(ch *channel, g segment, status lengthStatus) {
 	switch {
 	case math.IsNaN(g.kWh):
+		r.grid.markFault(g)
 	case status == lengthUnconfirmed && !ch.isUnused:
 		r.grid.coverSegment(g) // The channel counts as absent, which gives the remedy.
 		return

@@ -35,10 +35,11 @@ type File struct {
 	warnings []Warning
 
 	hasSeveralOffsets bool
-	// The remaining fields are described at [Home].
-	incomplete  string
-	voidIndexes []int
-	tail        Tail
+	// The remaining fields are the source of those of [Home]. The hours are local, and count from 1970.
+	incomplete, dateOrder               string
+	rowHours, faultyHours               []int32
+	firstCoveredHour, firstReliableHour int32
+	tail                                Tail
 }
 
 // Summary describes a file's readings before they are resampled.
@@ -90,6 +91,8 @@ type settings struct {
 	previousTail Tail
 	isGrowing    bool
 	now          time.Time
+	// isWindow is set by ReadWindow.
+	isWindow bool
 	// mayBeWriting means that a growing file changed just now, so that its last line may be incomplete.
 	mayBeWriting bool
 	// excludedLine and recordDecidingLine are set by readGrowingFile.

@@ -40,13 +40,13 @@ func (c *collector) buildFile() (*File, error) {
 		// A logger reads one register after another, so their outer readings may miss the bound of an hour.
 		addSegments, c.grid.maxGapSeconds = c.addRegisters, sameTimeSeconds-1
 	}
-	var rowHours []int32
 	for _, m := range c.meters {
 		if p := m.findPeriod(); p.isEmpty() {
 			continue
 		}
 		if c.isGrowing { // The file has one meter.
-			rowHours = c.listRowHours(m)
+			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
+			file.rowHours = c.listRowHours(m, file.firstCoveredHour)
 			file.tail.Rows = c.joinTail(m)
 		}
 		if err := addSegments(m); err != nil {
@@ -58,7 +58,11 @@ func (c *collector) buildFile() (*File, error) {
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
 		}
 		if c.isGrowing {
-			file.incomplete = c.describeFailedChannels(m)
+			file.incomplete, file.faultyHours, file.dateOrder = c.describeFailedChannels(m), c.grid.selectFaultyHours(file.rowHours), c.dateOrder
+			file.firstCoveredHour = max(file.firstCoveredHour, file.firstReliableHour-1)
+			if !m.hasOptionalChannel() {
+				file.firstReliableHour = 0
+			}
 		} else {
 			m.channels = nil
 		}
@@ -72,7 +76,6 @@ func (c *collector) buildFile() (*File, error) {
 		return nil, errors.New(file.incomplete)
 	}
 	file.summary, file.warnings, file.hasSeveralOffsets = c.grid.getSummary(), c.warnings, c.grid.minOffsetMinutes < c.grid.maxOffsetMinutes
-	file.voidIndexes = listVoidIndexes(&file.homes[0], rowHours)
 	file.summary.Format, file.summary.DuplicateCount = c.format, c.duplicateCount
 	return file, nil
 }

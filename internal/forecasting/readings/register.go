@@ -127,7 +127,7 @@ func (r *registerSteps) addSegments(ch *channel) error {
 	switch {
 	case ch.known.ValueCount == 0 || rest.countSeconds() <= 0:
 	case hasFault:
-		r.addFaultySegment(ch, rest)
+		r.addFaultySegment(ch, rest, true)
 	case ch.isSparse || ch.isUnused:
 		r.addKnownSegment(ch, rest)
 	}
@@ -150,7 +150,7 @@ func (r *registerSteps) addStep(ch *channel, start, end *sample, hasFault bool) 
 	// A sparse register's first reading was written because of a change, whose size the file does not show.
 	case start.isMissing() && !hasFault && (g.countSeconds() < sameTimeSeconds || end.value <= maxIdleKWh || !mayBeSparse):
 	case start.isMissing() || hasFault && g.kWh > maxIdleKWh:
-		r.addFaultySegment(ch, g)
+		r.addFaultySegment(ch, g, hasFault)
 	case g.isDivisible():
 		r.addKnownSegment(ch, g)
 	case r.findPreviousPoll(ch, g.end)-g.start >= sameTimeSeconds && !ch.isSparse && !ch.isUnused:
@@ -164,7 +164,11 @@ func (r *registerSteps) addStep(ch *channel, start, end *sample, hasFault bool) 
 	}
 }
 
-func (r *registerSteps) addFaultySegment(ch *channel, g segment) {
+// addFaultySegment voids the hours of g. Unless hasFault is set, the cause is the start of the file.
+func (r *registerSteps) addFaultySegment(ch *channel, g segment, hasFault bool) {
+	if hasFault {
+		r.grid.markFault(g)
+	}
 	r.addWarning(WarningIgnoredData, g.line, "register %q has no valid step for %d minutes, so those hours are missing", ch.name, g.countSeconds()/60)
 	g.kWh = math.NaN()
 	r.grid.addSegment(ch, g)

@@ -17,6 +17,9 @@ type Tail struct {
 	// KnownChannels are required in the next load.
 	KnownChannels []KnownChannel
 	Rows          TailRows
+	// FindFirstStart, unless it is nil, returns the start of the first hour that counts on the clock of location. The next
+	// load ignores the rows before it.
+	FindFirstStart func(location *time.Location) time.Time
 }
 
 // TailRows holds the rows of the last 65 minutes. docs/spec/storage.md has its encoding.
@@ -110,37 +113,112 @@ func (c *collector) joinTail(m *meter) TailRows {
 	return next
 }
 
-// listRowHours returns the local clock hours since 1970 in which m has a row, in ascending order. It omits those
-// that start before every channel has had a row, and every register a number, because earlier rows may complete them.
-func (c *collector) listRowHours(m *meter) (hours []int32) {
+// dropErasedRows removes the sorted rows of m before [Tail.FindFirstStart], so that they decide nothing about the later
+// ones. location is that of the rows.
+func (c *collector) dropErasedRows(m *meter) (location *time.Location, hasRows bool) {
+	p := m.findPeriod()
+	if c.previousTail.FindFirstStart == nil || p.isEmpty() {
+		return nil, true
+	}
+	location = cmp.Or(c.TimeZone, time.FixedZone("", int(p.last.offsetMinutes)*60))
+	// Without a zone, the offset at the erasure may be an hour more than the last one.
+	firstSecond, firstLocalSecond := c.previousTail.FindFirstStart(location).Unix()-sameTimeSeconds+1, int64(0)
+	if c.TimeZone == nil {
+		firstLocalSecond = firstSecond + int64(p.last.offsetMinutes)*60
+	}
+	if c.Timestamps == IntervalEnd && c.Values != Cumulative {
+		firstSecond, firstLocalSecond = firstSecond+2*sameTimeSeconds-1, firstLocalSecond+2*sameTimeSeconds-1
+	}
+	m.channels = slices.DeleteFunc(m.channels, func(ch *channel) bool {
+		count := slices.IndexFunc(ch.samples, func(s sample) bool {
+			if c.TimeZone == nil {
+				return s.getSecond()+int64(s.offsetMinutes)*60 >= firstLocalSecond
+			}
+			return s.getSecond() >= firstSecond
+		})
+		if count < 0 {
+			return len(ch.samples) > 0
+		}
+		if c.Values == Cumulative && count > 0 && ch.samples[count].getSecond()-firstSecond >= 2*sameTimeSeconds {
+			count-- // The step from that reading reaches into the first hour.
+		}
+		ch.samples = ch.samples[count:]
+		return false
+	})
+	p = m.findPeriod()
+	return location, !p.isEmpty()
+}
+
+// findFirstCoveredHour returns the first local clock hour since 1970 that starts after every channel of m has had a row, and
+// every register a number. Earlier rows may complete the hours before it.
+func (c *collector) findFirstCoveredHour(m *meter) int32 {
 	var firstMinute int32
 	for _, ch := range m.channels {
-		hasStarted := false
-		for index := range ch.samples {
-			s := &ch.samples[index]
-			minute := s.minute + int32(s.offsetMinutes)
-			if !hasStarted && (c.Values != Cumulative || !s.isMissing()) {
-				firstMinute, hasStarted = max(firstMinute, minute), true
-			}
-			if c.Timestamps == IntervalEnd {
-				minute--
-			}
-			if len(hours) == 0 || hours[len(hours)-1] != minute/60 {
-				hours = append(hours, minute/60)
-			}
+		if index := slices.IndexFunc(ch.samples, func(s sample) bool { return c.Values != Cumulative || !s.isMissing() }); index >= 0 {
+			firstMinute = max(firstMinute, ch.samples[index].minute+int32(ch.samples[index].offsetMinutes))
 		}
 	}
 	if c.Values == Cumulative && c.startColumn != "" { // The reading may be later than its timestamp.
 		firstMinute++
 	}
+	return (firstMinute + 59) / 60
+}
+
+// findFirstRowHour returns the local clock hour since 1970 at which the file of m begins. In a file that mostly ascends,
+// that is the hour of its first line: a row of an earlier hour is a late one, whose neighbors were trimmed.
+func findFirstRowHour(m *meter) int32 {
+	first, earliest := sample{line: math.MaxUint32}, m.findFirstSample()
+	for _, ch := range m.channels {
+		for index := range ch.samples {
+			if ch.samples[index].line < first.line {
+				first = ch.samples[index]
+			}
+		}
+	}
+	rowCount, lateCount := 0, 0
+	for _, ch := range m.channels {
+		rowCount, lateCount = rowCount+len(ch.samples), lateCount+ch.countSamplesBefore(first.getSecond())
+	}
+	if 2*lateCount >= rowCount {
+		first = earliest
+	}
+	return (first.minute + int32(first.offsetMinutes)) / 60
+}
+
+// hasOptionalChannel reports whether an hour of m has a value although a row of it is absent.
+func (m *meter) hasOptionalChannel() bool {
+	return slices.ContainsFunc(m.channels, func(ch *channel) bool {
+		hasOtherTariff := slices.ContainsFunc(m.channels, func(other *channel) bool { return other != ch && other.groupKey == ch.groupKey })
+		return ch.isSparse || ch.isUnused || hasOtherTariff && !ch.known.HasConcurrentTariffs
+	})
+}
+
+// listRowHours returns the local clock hours since 1970 in which m has a row, in ascending order from firstHour on.
+func (c *collector) listRowHours(m *meter, firstHour int32) (hours []int32) {
+	for _, ch := range m.channels {
+		for index := range ch.samples {
+			minute := ch.samples[index].minute + int32(ch.samples[index].offsetMinutes)
+			if c.Timestamps == IntervalEnd {
+				minute--
+			}
+			if minute/60 >= firstHour && (len(hours) == 0 || hours[len(hours)-1] != minute/60) {
+				hours = append(hours, minute/60)
+			}
+		}
+	}
 	slices.Sort(hours)
-	return slices.DeleteFunc(slices.Compact(hours), func(hour int32) bool { return 60*hour < firstMinute })
+	return slices.Compact(hours)
+}
+
+// getFirstHour returns the local clock hour since 1970 of h.KWh[0].
+func (h *Hourly) getFirstHour() int {
+	year, month, day := h.Start.Date()
+	return int(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerHour)
 }
 
 // listVoidIndexes returns the indexes of the hours in rowHours that series has no value for.
 func listVoidIndexes(series *Hourly, rowHours []int32) (indexes []int) {
-	year, month, day := series.Start.Date()
-	firstHour := int(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() / secondsPerHour)
+	firstHour := series.getFirstHour()
 	for _, hour := range rowHours {
 		if index := int(hour) - firstHour; index < 0 || index >= len(series.KWh) || math.IsNaN(float64(series.KWh[index])) {
 			indexes = append(indexes, index)

@@ -66,6 +66,7 @@ func readTable(rows *csvfile.Rows, second secondHeader, c *collector) error {
 	if err := c.checkFaultyRows(); err != nil {
 		return err
 	}
+	c.dateOrder = t.times.parser.DateOrder
 	return errors.Join(t.checkTitleZones(), t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 

@@ -35,10 +35,14 @@ type Warning struct {
 }
 
 func (w Warning) String() string {
-	if w.Count > 1 {
-		return fmt.Sprintf("line %d: %s (%d occurrences)", w.Line, w.Message, w.Count)
+	text := w.Message
+	if w.Line != 0 {
+		text = fmt.Sprintf("line %d: %s", w.Line, text)
 	}
-	return fmt.Sprintf("line %d: %s", w.Line, w.Message)
+	if w.Count > 1 {
+		return fmt.Sprintf("%s (%d occurrences)", text, w.Count)
+	}
+	return text
 }
 
 // warningLog merges the occurrences of one format string, so its size does not depend on the file's.

@@ -101,11 +101,11 @@ func runLocked(ctx context.Context, options *Options) error {
 	if err := exposeForecast(options); err != nil {
 		options.Logger.Warn("other users cannot read the forecast", "error", err)
 	}
-	stopSpooler, err := startSpooler(ctx, options)
+	spooler, err := startSpooler(ctx, options, os.Stdin)
 	if err != nil {
 		return err
 	}
-	defer stopSpooler()
+	defer spooler.stopProcess()
 	pedersen.DisableTable()
 	process := worker.NewProcess(options.WorkerCommand)
 	process.HasLearner = options.HasLearner
@@ -113,7 +113,7 @@ func runLocked(ctx context.Context, options *Options) error {
 	ticker := newRefreshTicker(options.RefreshInterval)
 	defer ticker.Stop()
 	health := newHealthReporter(options.StateDirectory, options.Logger)
-	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
+	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C, onRefresh: spooler.replaceCrashedProcess}}
 	d.windows.reportTraining, d.windows.check = d.saveTraining, newSettingsCheck(options, health.reportSettings)
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,

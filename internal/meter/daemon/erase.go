@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,7 +18,7 @@ func EraseHistory(ctx context.Context, stateDirectory string, now, readFrom time
 	if err := CheckOwner(stateDirectory); err != nil {
 		return err
 	}
-	return errors.Join(spool.EraseRows(ctx, stateDirectory), worker.EraseHistory(stateDirectory, now, readFrom))
+	return spool.New(stateDirectory).EraseRows(ctx, func() error { return worker.EraseHistory(stateDirectory, now, readFrom) })
 }
 
 // CheckOwner fails if stateDirectory has no meter, or one that could not read the files that this user writes.

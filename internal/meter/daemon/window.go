@@ -62,6 +62,8 @@ type windows struct {
 	publication    atomic.Pointer[worker.Publication]
 	training       worker.Training
 	check          settingsCheck
+	// onRefresh, unless it is nil, runs at the start of the worker's time in each refresh.
+	onRefresh func()
 }
 
 // setBundle only records the bundle: its forecast waits for the next refresh.
@@ -123,6 +125,9 @@ func (w *windows) refreshBeforeExit(ctx context.Context, workTime time.Duration)
 func (w *windows) runWorker(ctx context.Context, timeout time.Duration) (isFinished bool) {
 	workContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if w.onRefresh != nil {
+		w.onRefresh()
+	}
 	err := w.check.runIfPending(workContext, w.process)
 	if err == nil { // work on the readings must not delay the check
 		err = w.process.Refresh(workContext, w.publication.Load(), w.training)

@@ -1,22 +1,31 @@
 package spool
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 
 	"blindcohort/internal/forecasting/readings"
 )
 
 const (
-	header = "timestamp,kwh\n"
-	row1   = "2026-01-01T00:00:00Z,1\n"
-	row2   = "2026-01-01T01:00:00Z,2\n"
+	testHeader = "timestamp,kwh\n"
+	row1       = "2026-01-01T00:00:00Z,1\n"
+	row2       = "2026-01-01T01:00:00Z,2\n"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -27,7 +36,13 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func copyStream(ctx context.Context, directory string, input io.Reader) error {
-	return CopyStream(ctx, directory, input, new(readings.Options), slog.Default())
+	return New(directory).CopyStream(ctx, newStream(input))
+}
+
+var testSettings = Settings{ID: "id", Options: new(readings.Options)}
+
+func newStream(input io.Reader) Stream {
+	return Stream{Input: input, Settings: testSettings, LoadErasureID: func() int64 { return 0 }, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func expectContent(t *testing.T, directory, expected string) {
@@ -43,9 +58,11 @@ func TestStreamsContinueTheFile(t *testing.T) {
 		streams  []string
 		expected string
 	}{
-		"restart":          {[]string{header + row1, header, header + "\n" + strings.TrimSpace(row2)}, header + row1 + row2},
-		"only a header":    {[]string{header}, header},
-		"other header":     {[]string{header + row1, "timestamp,wh\n" + row2}, "timestamp,wh\n" + row2},
+		"restart":          {[]string{testHeader + row1, testHeader, testHeader + "\n" + row2}, testHeader + row1 + row2},
+		"torn last line":   {[]string{testHeader + row1 + strings.TrimSpace(row2)}, testHeader + row1},
+		"long line":        {[]string{testHeader + row1 + strings.Repeat("1", 2*bufferSize+9) + "\n" + row2}, testHeader + row1 + row2},
+		"only a header":    {[]string{testHeader}, testHeader},
+		"other header":     {[]string{testHeader + row1, "timestamp,wh\n" + row2}, "timestamp,wh\n" + row2},
 		"titles and units": {[]string{titled + "01.01.2026;00:00;1\r\n", titled + "01.01.2026;01:00;2\r\n"}, titled + "01.01.2026;00:00;1\r\n01.01.2026;01:00;2\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,38 +96,112 @@ func (f readerFunc) Read([]byte) (int, error) {
 }
 
 func TestRowsAreStoredBeforeTheNextArrivesAndCanBeErased(t *testing.T) {
-	directory := t.TempDir()
-	requireNoError(t, copyStream(t.Context(), directory, io.MultiReader(strings.NewReader(header+row1+row2[:5]), readerFunc(func() {
-		expectContent(t, directory, header+row1)
-		requireNoError(t, EraseRows(t.Context(), directory))
-		expectContent(t, directory, "")
-	}), strings.NewReader(row2[5:]))))
-	expectContent(t, directory, header+row2)
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		requireNoError(t, copyStream(t.Context(), directory, io.MultiReader(strings.NewReader(testHeader+row1+row2[:5]), readerFunc(func() {
+			synctest.Wait()
+			expectContent(t, directory, testHeader+row1)
+			requireNoError(t, New(directory).EraseRows(t.Context(), func() error { return nil }))
+			expectContent(t, directory, "")
+		}), strings.NewReader(row2[5:]))))
+		expectContent(t, directory, testHeader+row2)
+	})
 }
 
 func TestInterruptedRowIsRemoved(t *testing.T) {
 	for _, kept := range []string{"", row1} {
 		directory := t.TempDir()
-		requireNoError(t, AppendRows(t.Context(), directory, []byte(header), []byte(kept+row1[:9])))
-		requireNoError(t, AppendRows(t.Context(), directory, []byte(header), []byte(row2)))
-		expectContent(t, directory, header+kept+row2)
+		requireNoError(t, New(directory).AppendRows(t.Context(), testSettings, []byte(testHeader), []byte(kept+row1[:9])))
+		requireNoError(t, New(directory).AppendRows(t.Context(), testSettings, []byte(testHeader), []byte(row2)))
+		expectContent(t, directory, testHeader+kept+row2)
 	}
 }
 
-func TestOnlyMergedRowsAreDropped(t *testing.T) {
-	directory, rowCount := t.TempDir(), 3*keptSize/len(row1)
-	appendRows := func(row string, count int) os.FileInfo {
-		requireNoError(t, AppendRows(t.Context(), directory, []byte(header), bytes.Repeat([]byte(row), count)))
-		info, err := os.Stat(GetPath(directory))
-		requireNoError(t, err)
-		return info
+func TestOtherHeaderKeepsTheEarlierRows(t *testing.T) {
+	directory := t.TempDir()
+	for _, text := range []string{testHeader + row1, "timestamp,wh\n" + row2} {
+		requireNoError(t, copyStream(t.Context(), directory, strings.NewReader(text)))
 	}
-	merged := appendRows(row1, rowCount)
-	appendRows(row2, rowCount)
-	expectContent(t, directory, header+strings.Repeat(row1, rowCount)+strings.Repeat(row2, rowCount))
-	for range 2 { // the second record is that of a replaced file
-		requireNoError(t, RecordMerge(directory, merged))
-		appendRows(row2, 0)
-		expectContent(t, directory, header+strings.Repeat(row1, keptSize/len(row1))+strings.Repeat(row2, rowCount))
+	paths, err := filepath.Glob(filepath.Join(directory, DirectoryName, "0*"+segmentSuffix))
+	if requireNoError(t, err); len(paths) != 1 {
+		t.Fatalf("the segments are %q, expected one", paths)
+	}
+	if content, err := os.ReadFile(paths[0]); string(content) != testHeader+row1 {
+		t.Errorf("the segment is %q with error %v, expected the first stream", content, err)
+	}
+}
+
+func TestReplacementContinuesTheStreamAtAWholeLine(t *testing.T) {
+	for _, size := range []int{0, 5} {
+		directory := t.TempDir()
+		checkpoint, err := os.Create(filepath.Join(directory, "checkpoint"))
+		requireNoError(t, err)
+		defer checkpoint.Close()
+		for _, text := range []string{testHeader + row1 + row1[:size], row1[size:] + row2} {
+			stream := newStream(strings.NewReader(text))
+			stream.Checkpoint = checkpoint
+			requireNoError(t, New(directory).CopyStream(t.Context(), stream))
+		}
+		expectContent(t, directory, testHeader+strings.Repeat(row1, 2-min(size, 1))+row2)
+	}
+}
+
+// fullFS refuses appends while isFull is set.
+type fullFS struct {
+	FS
+	isFull atomic.Bool
+}
+
+func (f *fullFS) OpenForWriting(path string) (WritableFile, error) {
+	if f.isFull.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.OpenForWriting(path)
+}
+
+func TestSourceDoesNotWaitForAFullDisk(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var erasureID atomic.Int64
+			directory, result := t.TempDir(), make(chan error)
+			input, source := io.Pipe()
+			s, stream := New(directory), newStream(input)
+			disk := &fullFS{FS: s.FS}
+			s.FS, s.LogSize, stream.LoadErasureID = disk, 2*maxBacklogSize, erasureID.Load
+			go func() { result <- s.CopyStream(t.Context(), stream) }()
+			writeText := func(text string) {
+				_, err := io.WriteString(source, text)
+				requireNoError(t, err)
+				synctest.Wait()
+			}
+			writeText(testHeader + row1)
+			disk.isFull.Store(true)
+			start := time.Now()
+			if writeText(strings.Repeat(row2, 2*maxBacklogSize/len(row2))); time.Since(start) > 0 {
+				t.Errorf("the source has waited for %v", time.Since(start))
+			}
+			if isErased {
+				erasureID.Add(1)
+			}
+			disk.isFull.Store(false)
+			requireNoError(t, errors.Join(source.Close(), <-result))
+			content, err := os.ReadFile(GetPath(directory))
+			if size := strings.Count(string(content), row2) * len(row2); isErased && size > 0 || !isErased && (size < maxBacklogSize-2*bufferSize || size > maxBacklogSize) {
+				t.Errorf("%d bytes of the rows are stored with error %v, expected about %d, or none after an erasure", size, err, maxBacklogSize)
+			}
+		})
+	}
+}
+
+func TestLabelRestoresTheOptions(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	requireNoError(t, err)
+	for _, options := range []readings.Options{{}, {TimeZone: zone, Encoding: charmap.Windows1252, Unit: "Wh", ImportChannels: []string{"a"}}, {Encoding: encoding.Nop}} {
+		s := New(t.TempDir())
+		requireNoError(t, s.saveLabel("stem", Settings{"id", &options}))
+		stored, err := s.loadLabel("stem")
+		if actual := stored.decodeSettings(); err != nil || actual.ID != "id" || fmt.Sprint(*actual.Options) != fmt.Sprint(options) {
+			t.Errorf("the options are %v with error %v, expected %v", actual.Options, err, options)
+		}
 	}
 }

@@ -9,16 +9,18 @@ import (
 	"io"
 	"log/slog"
 	"regexp"
+	"slices"
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/platform/ctxtime"
 )
 
 const (
 	// bufferSize limits a line, the lines above the first row, and the rows of one write.
 	bufferSize = 64 << 10
-	retryDelay = 10 * time.Second
+	// maxBacklogSize limits the rows that wait in memory while the spool cannot be written.
+	maxBacklogSize = 4 << 20
+	retryDelay     = 10 * time.Second
 )
 
 // rowPattern matches a line with a cell that starts with a digit.
@@ -26,63 +28,208 @@ var rowPattern = regexp.MustCompile(`(^|[,;\t|])[ "]*\d`)
 
 var errNoHeader = errors.New("it has no CSV header with a time column, such as timestamp,kwh; pass --time-column, or give other formats as a file")
 
-// stream is the state of [CopyStream].
-type stream struct {
-	stateDirectory string
-	options        *readings.Options
-	logger         *slog.Logger
-
-	header             []byte // the lines above the first row
-	hasHeader, hasRows bool
-	rows               []byte // not yet written
+// header collects the lines above the first row.
+type header struct {
+	options                *readings.Options
+	lines                  []byte
+	hasColumns, isFinished bool
 }
 
-// CopyStream appends the CSV lines of input to the spool as they arrive, until input ends. It waits for a full disk.
-func CopyStream(ctx context.Context, stateDirectory string, input io.Reader, options *readings.Options, logger *slog.Logger) error {
-	s, lines := &stream{stateDirectory: stateDirectory, options: options, logger: logger}, bufio.NewReaderSize(input, bufferSize)
-	for {
+// addLine reports whether line belongs to the header.
+func (h *header) addLine(line []byte) bool {
+	if h.isFinished = h.isFinished || h.hasColumns && rowPattern.Match(line); !h.isFinished {
+		h.lines, h.hasColumns = append(h.lines, line...), h.hasColumns || readings.IsTimeHeader(line, h.options)
+	}
+	return !h.isFinished
+}
+
+// checkLines fails if the lines so far cannot start a stream. isEnd means that no other follows.
+func (h *header) checkLines(isEnd bool) error {
+	if len(h.lines) > bufferSize || isEnd && !h.hasColumns {
+		return errNoHeader
+	} else if !h.isFinished && bytes.HasSuffix(h.lines, []byte(intervalHeaderSuffix)) {
+		return errors.New("it is the log of an embedded meter, which only that meter can read")
+	}
+	return nil
+}
+
+// Stream is the argument of [Spool.CopyStream].
+type Stream struct {
+	Input    io.Reader
+	Settings Settings
+	// Checkpoint, unless it is nil, lets another process continue Input after this one is killed. It starts empty.
+	Checkpoint interface {
+		io.ReaderAt
+		io.WriterAt
+	}
+	// LoadErasureID returns a value that changes with each erasure.
+	LoadErasureID func() int64
+	Logger        *slog.Logger
+}
+
+// CopyStream appends the CSV lines of the input to the spool as they arrive, until the input ends. While the spool cannot be
+// written, it goes on reading, and drops the rows that exceed maxBacklogSize.
+func (s *Spool) CopyStream(ctx context.Context, stream Stream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, batches := &streamReader{Stream: &stream, header: header{options: stream.Settings.Options}}, make(chan rowBatch)
+	var readErr error
+	go func() {
+		defer close(batches)
+		readErr = reader.readBatches(ctx, batches)
+	}()
+	w := streamWriter{Stream: &stream, spool: s}
+	var retry <-chan time.Time // not nil while writes fail
+	for input := batches; input != nil || retry != nil; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-retry:
+			retry = nil
+		case batch, isOpen := <-input:
+			if !isOpen {
+				input = nil
+				continue
+			}
+			w.addBatch(batch)
+		}
+		if retry != nil {
+			continue
+		}
+		if err := w.writeBacklog(ctx); err != nil {
+			stream.Logger.Error("the readings of standard input cannot be stored; retrying", "error", err, "dropped_rows", w.droppedCount)
+			retry = time.After(retryDelay)
+		}
+	}
+	return readErr
+}
+
+// rowBatch is whole lines, which may be none.
+type rowBatch struct{ header, rows []byte }
+
+// The first byte of a checkpoint says whether the reader is inside a line. The header's lines follow it.
+const (
+	betweenLines = iota
+	insideLine
+)
+
+// streamReader divides the input into batches.
+type streamReader struct {
+	*Stream
+	header   header
+	position byte
+}
+
+// Read records in the checkpoint whether the bytes that it has consumed end inside a line.
+func (r *streamReader) Read(buffer []byte) (int, error) {
+	size, err := r.Input.Read(buffer)
+	if size > 0 && (buffer[size-1] == '\n') != (r.position == betweenLines) {
+		r.position ^= insideLine
+		r.saveCheckpoint()
+	}
+	return size, err
+}
+
+func (r *streamReader) saveCheckpoint() {
+	if r.Checkpoint != nil {
+		_, _ = r.Checkpoint.WriteAt(append([]byte{r.position}, r.header.lines...), 0) // Only a replacement needs it.
+	}
+}
+
+func (r *streamReader) loadCheckpoint() {
+	if r.Checkpoint == nil {
+		return
+	}
+	if content, _ := io.ReadAll(io.NewSectionReader(r.Checkpoint, 0, 1+bufferSize)); len(content) > 0 {
+		r.position = content[0]
+		for line := range bytes.Lines(content[1:]) {
+			r.header.addLine(line)
+		}
+	}
+}
+
+func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch) error {
+	r.loadCheckpoint()
+	var rows []byte
+	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {
 		line, err := lines.ReadSlice('\n')
-		isEnd := errors.Is(err, io.EOF)
-		if errors.Is(err, bufio.ErrBufferFull) {
+		isEnd, isLong := errors.Is(err, io.EOF), errors.Is(err, bufio.ErrBufferFull)
+		switch {
+		case isLong && !r.header.hasColumns:
 			return fmt.Errorf("a line has over %d bytes; end each row with a line feed", bufferSize)
-		} else if err != nil && !isEnd {
+		case err != nil && !isEnd && !isLong:
+			return err
+		case isSkipping || len(bytes.TrimSpace(line)) == 0:
+		case isLong:
+			r.Logger.Warn("a line of standard input is too long, and is skipped", "max_bytes", bufferSize)
+		case isEnd && r.header.hasColumns:
+			r.Logger.Warn("the last line of standard input has no line feed, so it may be truncated, and is skipped")
+		case isEnd:
+			r.header.addLine(slices.Concat(line, []byte("\n")))
+		case r.header.addLine(line):
+			r.saveCheckpoint()
+		default:
+			rows = append(rows, line...)
+		}
+		if err := r.header.checkLines(isEnd); err != nil {
 			return err
 		}
-		s.addLine(line)
-		if len(s.header) > bufferSize || isEnd && !s.hasHeader {
-			return errNoHeader
-		}
+		isSkipping = isLong
 		buffered, _ := lines.Peek(lines.Buffered()) // cannot fail
-		if s.hasHeader && (isEnd || len(s.rows) >= bufferSize || !bytes.Contains(buffered, []byte("\n"))) {
-			if err := s.writeRows(ctx); err != nil || isEnd {
-				return err
+		if r.header.hasColumns && (isEnd || len(rows) >= bufferSize || !bytes.Contains(buffered, []byte("\n"))) {
+			select {
+			case batches <- rowBatch{r.header.lines, rows}:
+			case <-ctx.Done():
+			}
+			if rows = nil; isEnd || ctx.Err() != nil {
+				return ctx.Err()
 			}
 		}
 	}
 }
 
-func (s *stream) addLine(line []byte) {
-	if len(bytes.TrimSpace(line)) == 0 {
-		return
-	}
-	target := &s.rows
-	if s.hasRows = s.hasRows || s.hasHeader && rowPattern.Match(line); !s.hasRows {
-		target, s.hasHeader = &s.header, s.hasHeader || readings.IsTimeHeader(line, s.options)
-	}
-	*target = append(append(*target, bytes.TrimSuffix(line, []byte("\n"))...), '\n')
+// streamWriter holds the rows that are not stored yet.
+type streamWriter struct {
+	*Stream
+	spool           *Spool
+	header, backlog []byte
+	erasureID       int64 // when the rows of backlog arrived
+	droppedCount    int
 }
 
-// writeRows fails only when ctx is done.
-func (s *stream) writeRows(ctx context.Context) error {
-	for {
-		err := AppendRows(ctx, s.stateDirectory, s.header, s.rows)
-		if err == nil {
-			s.rows = s.rows[:0]
-			return nil
-		}
-		s.logger.Error("the readings of standard input cannot be stored; retrying", "error", err)
-		if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+func (w *streamWriter) addBatch(batch rowBatch) {
+	w.applyErasure()
+	if w.header = batch.header; len(w.backlog)+len(batch.rows) > maxBacklogSize {
+		w.droppedCount += bytes.Count(batch.rows, []byte("\n"))
+	} else {
+		w.backlog = append(w.backlog, batch.rows...)
+	}
+}
+
+func (w *streamWriter) applyErasure() {
+	if id := w.LoadErasureID(); id != w.erasureID {
+		w.backlog, w.erasureID = nil, id
+	}
+}
+
+func (w *streamWriter) writeBacklog(ctx context.Context) error {
+	for isFirst := true; isFirst || len(w.backlog) > 0; isFirst = false {
+		err := w.spool.runLocked(ctx, func() error {
+			w.applyErasure()
+			size := bytes.LastIndexByte(w.backlog[:min(len(w.backlog), 2*bufferSize)], '\n') + 1
+			err := w.spool.appendRows(ctx, w.Settings, w.header, w.backlog[:size])
+			if err == nil {
+				w.backlog = w.backlog[size:]
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
+	if w.backlog = nil; w.droppedCount > 0 {
+		w.Logger.Warn("the readings of standard input are stored again", "dropped_rows", w.droppedCount)
+		w.droppedCount = 0
+	}
+	return nil
 }

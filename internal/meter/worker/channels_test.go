@@ -144,7 +144,7 @@ func TestRecordOfAnInstalledChannelHoldsNoReading(t *testing.T) {
 	t.Parallel()
 	f := newHomeFixture(t)
 	f.writeTable("kwh", -24, -1, func(int) string { return "2" })
-	if channel := f.history.listKnownChannels()[0]; channel.LastValue != 0 || channel.LastSecond != 0 {
+	if channel := f.history.series[0].listKnownChannels()[0]; channel.LastValue != 0 || channel.LastSecond != 0 {
 		t.Errorf("the record is %+v, expected no LastValue or LastSecond", channel)
 	}
 }

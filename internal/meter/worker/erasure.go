@@ -17,7 +17,7 @@ import (
 const erasureName = "history-erasure"
 
 // erasure is the record of the last [EraseHistory], or the zero value. A stopped worker can neither release a lock
-// nor answer, so it compares this record with its history before it uses that, and after it has written anything.
+// nor answer, so it compares this record with its history before it uses that, and in each write.
 type erasure struct {
 	id       int64        // the Unix time of the erasure, in nanoseconds
 	readFrom weather.Date // the first day whose rows count; if zero, those after the erasure do
@@ -35,6 +35,33 @@ func loadErasure(stateDirectory string) (e erasure, err error) {
 	return e, nil
 }
 
+var errErased = errors.New("the history has been erased")
+
+// checkErasure fails if there may have been an erasure after that with appliedID.
+func checkErasure(stateDirectory string, appliedID int64) error {
+	latest, err := loadErasure(stateDirectory)
+	if err == nil && latest.id != 0 && latest.id != appliedID {
+		return errErased
+	}
+	return err
+}
+
+// LoadErasureID returns a value that changes with each [EraseHistory].
+func LoadErasureID(stateDirectory string) int64 {
+	latest, _ := loadErasure(stateDirectory) // While it is unreadable, the worker uses no readings.
+	return latest.id
+}
+
+// LoadFirstStart returns the time before which the meter ignores readings, because of [EraseHistory].
+func LoadFirstStart(stateDirectory string, location *time.Location) time.Time {
+	latest, _ := loadErasure(stateDirectory) // While it is unreadable, the worker uses no readings.
+	return latest.findFirstStart(location)
+}
+
+func (e erasure) findFirstStart(location *time.Location) time.Time {
+	return e.findFirstHour(location).getStart(location)
+}
+
 // findFirstHour returns the first hour of the readings file that counts.
 func (e erasure) findFirstHour(location *time.Location) clockHour {
 	if e.id == 0 || e.readFrom != 0 {
@@ -48,7 +75,7 @@ func (e erasure) newNoHoursError(location *time.Location) error {
 		return errors.New("the readings file has no complete hour")
 	}
 	return fmt.Errorf("the history was erased, and the readings file has no complete hour from %s on",
-		e.findFirstHour(location).getStart(location).Format(time.RFC3339))
+		e.findFirstStart(location).Format(time.RFC3339))
 }
 
 // EraseHistory durably removes the stored hours and the forecast of a meter, which may be running. The meter then
@@ -62,7 +89,7 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 	if err := errors.Join(removeHistory(stateDirectory), store.Save(store.Directory(stateDirectory), erasureName, &record), removeHistory(stateDirectory)); err != nil {
 		return err
 	}
-	err := removeForecast(filepath.Join(stateDirectory, DefaultForecastName))
+	err := errors.Join(removeForecast(filepath.Join(stateDirectory, DefaultForecastName)), vfs.RemoveTemporaryFiles(filepath.Join(stateDirectory, reportName)))
 	report, reportErr := LoadReport(stateDirectory)
 	if report == nil {
 		return errors.Join(err, reportErr)
@@ -78,9 +105,7 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 
 func removeHistory(stateDirectory string) (err error) {
 	for _, name := range []string{historyName, tailName} {
-		path := filepath.Join(stateDirectory, name)
-		vfs.RemoveAbandonedFiles(path)
-		err = errors.Join(err, removeFile(path))
+		err = errors.Join(err, vfs.RemoveWithTemporaryFiles(filepath.Join(stateDirectory, name)))
 	}
 	return err
 }

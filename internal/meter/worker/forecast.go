@@ -61,7 +61,11 @@ func (h *home) updateForecast(publication *Publication, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := forecastFormat.Write(h.ForecastPath, content); err != nil {
+	target, err := forecastFormat.Resolve(h.ForecastPath)
+	if err == nil {
+		err = vfs.WriteFileIfAllowed(target, 0o644, h.checkOutput, content)
+	}
+	if err != nil {
 		return fmt.Errorf("write the forecast: %w", err)
 	}
 	written.Path, _ = filepath.Abs(h.ForecastPath) // empty after an error, as in the report of an earlier release
@@ -127,13 +131,15 @@ func classifyModels(r recipe.Recipe, set *models.Set, step uint32) string {
 
 // removeForecast removes the file at path if it is a forecast.
 func removeForecast(path string) error {
+	if err := vfs.RemoveTemporaryFiles(path); err != nil { // first, because a worker may be about to rename one
+		return fmt.Errorf("remove the forecast: %w", err)
+	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := forecastFormat.Check(path); err != nil {
 		return fmt.Errorf("remove the forecast: %w", err)
 	}
-	vfs.RemoveAbandonedFiles(path)
 	return removeFile(path)
 }
 

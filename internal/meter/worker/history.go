@@ -95,7 +95,7 @@ func (h *history) selectSettings(options *Options) (isChanged bool) {
 	if len(current.hours) == 0 {
 		current.offsetSeconds = adopted.offsetSeconds
 	}
-	current.hours = limitHours(mergeHours(adopted.hours, current.hours), options)
+	current.hours = limitHours(mergeHours(adopted.hours, current.hours, mergeLimits{firstEditableHour: noHour}), options)
 	for _, channel := range adopted.channels {
 		if !slices.ContainsFunc(current.channels, func(other storedChannel) bool { return other.Name == channel.Name }) {
 			current.channels = append(current.channels, channel)
@@ -112,33 +112,32 @@ func limitHours(hours []storedHour, options *Options) []storedHour {
 	return hours[max(len(hours)-dayCount*readings.HoursPerDay, 0):]
 }
 
-// addReadings merges the hours of loaded from firstHour on into the current series.
-func (h *history) addReadings(loaded *readings.Home, firstHour clockHour, options *Options) (isChanged bool) {
-	current, added := &h.series[0], listHours(loaded.Hourly, firstHour)
-	merged := limitHours(removeVoidHours(mergeHours(current.hours, added), loaded), options)
-	if slices.Equal(merged, current.hours) {
+// addReadings merges the hours of loaded from firstHour on. See [mergeLoadedHours] for isEditable.
+func (s *series) addReadings(loaded *readings.Home, firstHour clockHour, isEditable bool, options *Options) (isChanged bool) {
+	added := listHours(loaded.Hourly, firstHour)
+	merged := limitHours(mergeLoadedHours(s.hours, added, loaded, isEditable), options)
+	if slices.Equal(merged, s.hours) {
 		return false
 	}
-	if current.hours = merged; len(added) > 0 && added[len(added)-1] == merged[len(merged)-1] {
+	if s.hours = merged; len(added) > 0 && added[len(added)-1] == merged[len(merged)-1] {
 		_, offset := loaded.End.In(loaded.Hourly.Start.Location()).Zone()
-		current.offsetSeconds = int32(offset)
+		s.offsetSeconds = int32(offset)
 	}
 	return true
 }
 
-// listKnownChannels returns the channels of the current series.
-func (h *history) listKnownChannels() (channels []readings.KnownChannel) {
-	for _, stored := range h.series[0].channels {
+func (s *series) listKnownChannels() (channels []readings.KnownChannel) {
+	for _, stored := range s.channels {
 		channels = append(channels, readings.KnownChannel(stored))
 	}
 	return channels
 }
 
-func (h *history) setKnownChannels(channels []readings.KnownChannel) (isChanged bool) {
-	isChanged = !reflect.DeepEqual(channels, h.listKnownChannels())
-	h.series[0].channels = nil
+func (s *series) setKnownChannels(channels []readings.KnownChannel) (isChanged bool) {
+	isChanged = !reflect.DeepEqual(channels, s.listKnownChannels())
+	s.channels = nil
 	for _, known := range channels {
-		h.series[0].channels = append(h.series[0].channels, storedChannel(known))
+		s.channels = append(s.channels, storedChannel(known))
 	}
 	return isChanged
 }

@@ -49,17 +49,43 @@ func (f *historyFile) applyErasure(latest erasure, options *Options) (isErased b
 	return true
 }
 
+// newTail returns what a load of the rows of target needs to know of the earlier ones.
+func (f *historyFile) newTail(target *series, rows readings.TailRows) readings.Tail {
+	tail := readings.Tail{KnownChannels: target.listKnownChannels(), Rows: rows}
+	if f.erasure.id != 0 {
+		tail.FindFirstStart = f.erasure.findFirstStart
+	}
+	return tail
+}
+
+// addLoad merges the result of a load into target, and returns its last rows. See [mergeLoadedHours] for isEditable.
+func (f *historyFile) addLoad(target *series, loaded *readings.Home, isEditable bool, options *Options) readings.TailRows {
+	location := loaded.Hourly.Start.Location()
+	hasNewHours := target.addReadings(loaded, f.erasure.findFirstHour(location), isEditable, options)
+	f.isUnsaved = target.setKnownChannels(loaded.Tail.KnownChannels) || hasNewHours || f.isUnsaved
+	return loaded.Tail.Rows.SelectFrom(f.erasure.findFirstStart(location))
+}
+
+// addFailedLoad keeps what the rows of a load that has failed with err have shown about the channels of target.
+func (f *historyFile) addFailedLoad(target *series, err error) {
+	if unusable := (*readings.UnusableFileError)(nil); errors.As(err, &unusable) && target.setKnownChannels(unusable.KnownChannels) {
+		f.isUnsaved = true
+	}
+}
+
+// saveHistory fails with [errErased], and writes nothing, if there has been an erasure since applyErasure.
 func (f *historyFile) saveHistory(options *Options) error {
 	if !f.isOpen {
 		return nil
 	}
+	files := store.GuardedDirectory{Directory: store.Directory(options.StateDirectory), Check: func() error { return checkErasure(options.StateDirectory, f.erasureID) }}
 	if f.isUnsaved {
-		if err := store.Save(store.Directory(options.StateDirectory), historyName, &f.history); err != nil {
+		if err := store.Save(files, historyName, &f.history); err != nil {
 			return err
 		}
 		f.isUnsaved = false
 	}
-	return f.tailFile.saveRows(options.StateDirectory, &f.history, f.tailRows)
+	return f.tailFile.saveRows(files, &f.history, f.tailRows)
 }
 
 func (f *historyFile) listWarnings() []string {

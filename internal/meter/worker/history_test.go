@@ -17,7 +17,6 @@ import (
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/models/modelstest"
 	"blindcohort/internal/forecasting/readings"
-	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/store"
 )
 
@@ -85,7 +84,7 @@ func TestCorrectionsReplaceOnlyTheirOwnHours(t *testing.T) {
 	f.expectDays(30)
 	f.rotateFile()
 	f.appendRows(formatRow(corrected, 9), formatRow(corrected.Add(time.Hour), 9), formatRow(corrected.Add(10*time.Hour), 9), formatRow(corrected.Add(11*time.Hour), 9))
-	const hourCount = 31*24 - 2 // Two of the new rows precede a gap, so their length is unknown.
+	const hourCount = 31 * 24 // Two of the new rows precede a gap, so their length is unknown, and their stored hours stay.
 	for range 2 {
 		if f.expectDays(31); f.getKWh(corrected) != 9 || f.countStoredHours() != hourCount {
 			t.Errorf("the hour has %v kWh and %d are stored, expected 9 and %d", f.getKWh(corrected), f.countStoredHours(), hourCount)
@@ -182,7 +181,11 @@ func TestErasureOutlastsTheReadingsFileAndARunningWorker(t *testing.T) {
 		requireNoError(t, EraseHistory(f.StateDirectory, f.now, time.Time{}))
 		checkErased()
 		f.history.isUnsaved, f.history.tailFile = true, tailFile{} // the worker was stopped before these writes
-		requireNoError(t, errors.Join(f.history.saveHistory(f.Options), f.updateForecast(f.message.publication, f.now)))
+		for _, err := range []error{f.history.saveHistory(f.Options), f.updateForecast(f.message.publication, f.now), f.reporter.publishReport(f.report, f.now, f.checkOutput)} {
+			if checkErased(); !errors.Is(err, errErased) {
+				t.Errorf("a write after the erasure has the error %v, expected %v", err, errErased)
+			}
+		}
 		if isRestarted {
 			f.restartWorker()
 		}
@@ -394,22 +397,4 @@ func TestFileThatIsRestoredFromAnOldCopyLosesNoStoredHour(t *testing.T) {
 	f.writeTable("kwh", -720, -240, func(int) string { return "1" })
 	f.appendRows(formatRow(midnight.Add(-4*time.Hour), 1), formatRow(midnight.Add(-3*time.Hour), 1), formatRow(midnight.Add(-2*time.Hour), 1), formatRow(midnight.Add(-time.Hour), 1))
 	f.expectDays(30)
-}
-
-func TestSpoolDropsOnlyRowsThatTheHistoryHas(t *testing.T) {
-	f := newHomeFixture(t)
-	f.ReadingsPath = spool.GetPath(f.StateDirectory)
-	var rows []byte
-	for age := 60 * 24 * 60; age > 0; age-- {
-		rows = append(rows, formatRow(midnight.Add(-time.Duration(age)*time.Minute), float64(age%7)/100)...)
-	}
-	for _, added := range [][]byte{rows, nil} {
-		requireNoError(t, spool.AppendRows(t.Context(), f.StateDirectory, []byte(readingsHeader), added))
-		if report := f.expectProblems(); report.HistoryDayCount != 60 || slices.ContainsFunc(f.current.Load().KWh, func(kWh float32) bool { return !(kWh > 1.7) }) {
-			t.Errorf("the history has %d days, expected 60 with every hour", report.HistoryDayCount)
-		}
-	}
-	if size := f.file.info.Size(); size > int64(len(rows))/2 {
-		t.Errorf("the spool has %d of %d bytes, expected at most half", size, len(rows))
-	}
 }

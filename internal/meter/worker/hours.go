@@ -74,21 +74,35 @@ func newHourly(hours []storedHour, dayCount int, location *time.Location) *readi
 	return series
 }
 
+// mergeLimits says which stored hours a load may change.
+type mergeLimits struct {
+	// Before firstReliableHour, a loaded hour may lack a row that was trimmed, so it replaces no finished hour.
+	firstReliableHour clockHour
+	// From firstEditableHour on, an absent row may be one that the owner has deleted from the file.
+	firstEditableHour clockHour
+}
+
+// noHour follows every hour.
+const noHour = clockHour(math.MaxInt32)
+
 // mergeHours returns loaded, and the hours of stored that it lacks.
 //
 // The owner may delete wrong rows. So a short gap in loaded voids the hours that came from the same file, which it
 // recognizes by an unchanged hour before the gap. A long gap may come from restoring an old copy of the file.
-func mergeHours(stored, loaded []storedHour) []storedHour {
+func mergeHours(stored, loaded []storedHour, limits mergeLimits) []storedHour {
 	merged, isSameFile := make([]storedHour, 0, max(len(stored), len(loaded))+readings.HoursPerDay), false
 	for index, next := range loaded {
 		count, isFound := findHour(stored, next.hour)
 		isVoid := isSameFile && next.hour-loaded[index-1].hour-1 <= maxVoidedHourCount
 		for _, absent := range stored[:count] {
-			if !isVoid || !absent.isInFile {
+			if !isVoid || !absent.isInFile || absent.hour < limits.firstEditableHour {
 				merged = append(merged, storedHour{absent.hour, absent.kWh, false})
 			}
 		}
 		if isSameFile = isFound && stored[count] == next; isFound {
+			if next.hour < limits.firstReliableHour && count < len(stored)-1 { // The last stored hour may have been unfinished.
+				next = stored[count]
+			}
 			count++
 		}
 		merged, stored = append(merged, next), stored[count:]
@@ -96,11 +110,18 @@ func mergeHours(stored, loaded []storedHour) []storedHour {
 	return append(merged, stored...)
 }
 
-// removeVoidHours removes the hours that the rows of loaded mark or prove as faulty.
-func removeVoidHours(hours []storedHour, loaded *readings.Home) []storedHour {
+// mergeLoadedHours returns stored with the changes of loaded, whose hours are added. isEditable is false for the
+// spool, from which nobody deletes a row. There, only a faulty value removes an hour.
+func mergeLoadedHours(stored, added []storedHour, loaded *readings.Home, isEditable bool) []storedHour {
 	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
-	return slices.DeleteFunc(hours, func(stored storedHour) bool {
-		_, isVoid := slices.BinarySearch(loaded.VoidIndexes, int(stored.hour-start))
-		return isVoid
+	limits := mergeLimits{firstReliableHour: start + clockHour(loaded.FirstReliableIndex), firstEditableHour: noHour}
+	if isEditable {
+		limits.firstEditableHour = start + clockHour(loaded.FirstCoveredIndex)
+	}
+	stored = slices.DeleteFunc(slices.Clone(stored), func(s storedHour) bool {
+		_, isFaulty := slices.BinarySearch(loaded.FaultyIndexes, int(s.hour-start))
+		_, isVoid := slices.BinarySearch(loaded.VoidIndexes, int(s.hour-start))
+		return isFaulty || isVoid && s.isInFile && s.hour >= limits.firstEditableHour
 	})
+	return mergeHours(stored, added, limits)
 }

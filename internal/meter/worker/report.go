@@ -122,7 +122,11 @@ type reporter struct {
 	warnings []string
 }
 
-func (r *reporter) publishReport(report Report, now time.Time) error {
+// publishReport does nothing if check fails.
+func (r *reporter) publishReport(report Report, now time.Time, check func() error) error {
+	if err := check(); err != nil {
+		return err
+	}
 	report.CheckedAt = now
 	problems := report.ListProblems(now)
 	for _, problem := range problems {
@@ -153,7 +157,7 @@ func (r *reporter) publishReport(report Report, now time.Time) error {
 	if _, err := os.Stat(path); err == nil && reflect.DeepEqual(report, unchanged) && now.Sub(r.saved.CheckedAt).Abs() < heartbeatInterval {
 		return nil
 	}
-	if err := store.SaveJSON(path, &report); err != nil {
+	if err := store.SaveJSONIfAllowed(path, &report, check); err != nil {
 		return err
 	}
 	r.saved = report

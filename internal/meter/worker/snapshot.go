@@ -3,10 +3,12 @@ package worker
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/meter/spool"
 )
 
 // Snapshot is what a new meter knows of its home at one time. It serves commands that run without a meter.
@@ -24,7 +26,16 @@ func LoadSnapshot(ctx context.Context, path string, readingsOptions readings.Opt
 	options := &Options{ReadingsPath: path, Readings: readingsOptions}
 	h := &home{Options: options, source: source{Options: options}, markTried: func() {}}
 	h.history.selectSettings(options)
-	if h.publishReadings(now, h.mergeFile(ctx, now)); h.report.ReadingsError != "" {
+	mergeReadings := h.mergeFile
+	if stateDirectory := filepath.Dir(filepath.Dir(path)); filepath.Clean(path) == spool.GetPath(stateDirectory) && spool.New(stateDirectory).HasIntervals() {
+		h.spool = &spoolSource{Spool: spool.New(stateDirectory)}
+		mergeReadings = func(ctx context.Context, now time.Time) bool {
+			merge := h.mergeSpool(ctx, now)
+			defer merge.closeView()
+			return merge.isNew
+		}
+	}
+	if h.publishReadings(now, mergeReadings(ctx, now)); h.report.ReadingsError != "" {
 		return nil, errors.New(h.report.ReadingsError)
 	}
 	current := h.current.Load()

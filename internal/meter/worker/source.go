@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/meter/spool"
 )
 
 // futureRowInterval is how often an unchanged file is read again while it has rows dated in the future.
@@ -26,15 +27,22 @@ type source struct {
 // loadedFile is the result of one load.
 type loadedFile struct {
 	*readings.Home
-	info     fs.FileInfo
-	loadTime time.Time // decided which rows were skipped as dated in the future
+	info     fs.FileInfo // nil for the spool
+	loadTime time.Time   // decided which rows were skipped as dated in the future
 }
 
 // isCurrent reports whether a load of the file with info at the time now would have the same result.
 func (f *loadedFile) isCurrent(info fs.FileInfo, now time.Time) bool {
-	hasFutureRows := slices.ContainsFunc(f.Warnings, func(w readings.Warning) bool { return w.Kind == readings.WarningFutureRow })
-	isOutdated := f.IsProvisional || now.Before(f.loadTime) || hasFutureRows && now.Sub(f.loadTime) >= futureRowInterval
-	return !isOutdated && os.SameFile(info, f.info) && info.Size() == f.info.Size() && info.ModTime().Equal(f.info.ModTime())
+	return !f.isOutdated(now) && os.SameFile(info, f.info) && info.Size() == f.info.Size() && info.ModTime().Equal(f.info.ModTime())
+}
+
+// isOutdated reports whether the same content may give another result at the time now.
+func (f *loadedFile) isOutdated(now time.Time) bool {
+	return f.IsProvisional || now.Before(f.loadTime) || hasFutureRows(f.Home) && now.Sub(f.loadTime) >= futureRowInterval
+}
+
+func hasFutureRows(loaded *readings.Home) bool {
+	return slices.ContainsFunc(loaded.Warnings, func(w readings.Warning) bool { return w.Kind == readings.WarningFutureRow })
 }
 
 // loadFile returns previous, which may be nil, if that is current.
@@ -59,7 +67,12 @@ func (s *source) checkSettings(ctx context.Context) error {
 	if s.isConfigured.Load() {
 		return nil
 	}
-	err := s.runRead(ctx, func(ctx context.Context) error { return readings.CheckSettings(ctx, s.ReadingsPath, s.Readings) })
+	err := s.runRead(ctx, func(ctx context.Context) error {
+		if s.ReadingsPath == spool.GetPath(s.StateDirectory) && s.Readings.TimeZone != nil && spool.New(s.StateDirectory).HasIntervals() {
+			return nil
+		}
+		return readings.CheckSettings(ctx, s.ReadingsPath, s.Readings)
+	})
 	s.isConfigured.CompareAndSwap(false, err == nil)
 	return err
 }

@@ -43,13 +43,13 @@ func (f *tailFile) loadRows(stateDirectory string, h *history) (readings.TailRow
 }
 
 // saveRows must follow the save of h, whose newest hours may need the rows that it replaces.
-func (f *tailFile) saveRows(stateDirectory string, h *history, rows readings.TailRows) error {
+func (f *tailFile) saveRows(files store.Store, h *history, rows readings.TailRows) error {
 	stored := &storedTail{h.erasureID, h.series[0].settingsID, rows}
 	content := wire.Marshal(stored)
 	if bytes.Equal(content, f.savedContent) {
 		return nil
 	}
-	err := store.Save(store.Directory(stateDirectory), tailName, stored)
+	err := store.Save(files, tailName, stored)
 	if err == nil {
 		f.savedContent = content
 	}
