@@ -75,8 +75,15 @@ export class Api {
     return (await this.waitForAnnouncement(cursor)).announcement;
   }
 
-  /** Like `waitForCursor`. With `storedBundle`, the meter's shard may attach a newer bundle, which is not checked yet. */
-  async waitForAnnouncement(cursor: Cursor, storedBundle?: string): Promise<PollAnswer> {
+  /**
+   * Like `waitForCursor`. With `storedBundle`, the meter's shard may attach a newer bundle, which is not checked yet.
+   * `checkEarlier` gets each announcement before `cursor`, and ends the wait if it throws.
+   */
+  async waitForAnnouncement(
+    cursor: Cursor,
+    storedBundle?: string,
+    checkEarlier?: (announcement: Announcement) => void,
+  ): Promise<PollAnswer> {
     const path = `/announcement/${cursor.round}/${cursor.phase}`;
     for (;;) {
       const answer = await this.group.retryRequests(async (send) => {
@@ -94,6 +101,7 @@ export class Api {
         return { announcement, bundle: headers.length > 0 ? decodeMessage(Bundle, body) : null };
       });
       if (!isBefore(answer.announcement, cursor)) return answer;
+      checkEarlier?.(answer.announcement);
       await this.delayPoll();
     }
   }

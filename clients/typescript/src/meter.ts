@@ -140,6 +140,7 @@ export class Meter {
       const answer = await this.api.waitForAnnouncement(
         { round: minRound, phase: Phase.idle },
         storedTask === null ? undefined : formatStoredBundle(storedTask, storedBundle),
+        this.checkAnnouncedExpiry,
       );
       const { announcement } = answer;
       const { round, phase } = announcement;
@@ -152,6 +153,7 @@ export class Meter {
         await this.api.delayPoll();
         continue;
       }
+      checkExpiry(task);
       const draw = computeDraw(task.policy, round);
       if (!mayJoinDraw(this.identity, task.policy, draw)) {
         const nowMs = Date.now();
@@ -341,9 +343,16 @@ export class Meter {
 
   /** Returns the announcement of `phase`, or null if the round has already passed it. */
   private async waitForPhase(round: bigint, phase: number): Promise<Announcement | null> {
-    const announcement = await this.api.waitForCursor({ round, phase });
-    return isBefore({ round, phase }, announcement) ? null : announcement;
+    const cursor = { round, phase };
+    const { announcement } = await this.api.waitForAnnouncement(cursor, undefined, this.checkAnnouncedExpiry);
+    return isBefore(cursor, announcement) ? null : announcement;
   }
+
+  /** Throws if the stored task has expired and is still announced, because no round opens under it. */
+  private readonly checkAnnouncedExpiry = ({ taskDigest }: Announcement): void => {
+    const { task } = this.storage.state;
+    if (task !== null && hashTask(task).equals(taskDigest)) checkExpiry(task);
+  };
 
   private loadUpdate(): Update | null {
     try {

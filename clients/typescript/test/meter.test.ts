@@ -95,6 +95,18 @@ test("an expired task prevents check-in, and also encryption after a check-in", 
   }
 });
 
+test("the wait for a check-in ends when the task expires", async (t) => {
+  const clock = t.mock.method(Date, "now", () => roundTimeMs);
+  let pollCount = 0;
+  const outcome = runMeter(createStateDirectory(t), (request) => {
+    if (request.path !== `/announcement/${round}/1`) return null;
+    if (pollCount++ > 0) throw crash;
+    clock.mock.mockImplementation(() => Number(task.lease.expiryUnix) * 1000);
+    return getDefaultResponse({ ...request, path: `/announcement/${round}/0` });
+  });
+  await assert.rejects(outcome, /expired/);
+});
+
 for (const [name, lastPath, offsetSeconds, expectedError, expectedPostCount] of [
   ["a version over an hour ahead is not saved", "/task/", -3601, /ahead of the clock/, 0],
   ["a round over an hour old gets no check-in", "/task/", 3601, /waiting for the next round/, 0],

@@ -71,6 +71,8 @@ func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path
 	s.addSummary(summary)
 	s.addProblemIf(freeSize < minFreeSize, "disk_full",
 		fmt.Sprintf("the file system of the state directory has %d KiB free, and a round needs up to %d KiB", freeSize>>10, minFreeSize>>10))
+	s.addProblemIf(isFileSystemReadOnly(stateDirectory), "disk_read_only",
+		"the file system of the state directory is read-only, as after an I/O error; read the kernel's log, and repair or replace the disk")
 	s.addHealth(loadHealth(stateDirectory))
 	if s.LastTraining = loadTraining(stateDirectory, summary.Ledger.LastRound); report != nil {
 		report.Training = cmp.Or(s.LastTraining, report.Training)
@@ -85,12 +87,19 @@ func loadStatus(stateDirectory string, now time.Time, measureFreeSpace func(path
 		s.addProblemIf(last.isOpenFailure() && !last.IsClockWrong, "round_failed", last.Error)
 		s.addProblemIf(last.isOpenFailure() && last.IsClockWrong || last.Outcome == meter.OutcomeWrongClock, "wrong_clock",
 			"the meter's clock differed from the time of the last round by over an hour; check the clock, or else tell the operator")
-		s.addProblemIf(last.Outcome == meter.OutcomeTaskExpired, "task_expired",
-			"the task has expired by the meter's clock; check the clock, or else tell the operator")
 	}
+	s.addProblemIf(isTaskExpired(summary.NewestTask, outcomes, now), "task_expired", "the task has expired by the meter's clock; check the clock, or else tell the operator")
 	s.ReadingsAgeSeconds, s.ForecastAgeSeconds = computeAge(s.ReadingsEnd, now), computeAge(s.ForecastIssuedAt, now)
 	s.NeedsAttention = len(s.Problems) > 0
 	return s, nil
+}
+
+// isTaskExpired decides by the lease, because honest servers open no round after its end. task may be nil.
+func isTaskExpired(task *policy.Task, outcomes []RoundOutcome, now time.Time) bool {
+	if task != nil && !task.Policy.IsObsolete() {
+		return task.Lease.IsExpired(now)
+	}
+	return len(outcomes) > 0 && outcomes[len(outcomes)-1].Outcome == meter.OutcomeTaskExpired
 }
 
 func (s *Status) addSummary(summary *meter.Summary) {
