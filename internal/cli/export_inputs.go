@@ -7,27 +7,39 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/onnx"
 	"blindcohort/internal/forecasting/weather"
+	"blindcohort/internal/operator"
 )
 
 const maxInputDayCount = 3660
 
 func newExportInputsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "inputs --readings FILE",
+		Use:   "inputs --backup FILE --readings FILE",
 		Short: "Print the inputs of the ONNX files for one home",
 		Long: `Print the input tensors of the ONNX files for one home as JSON, with one entry of the batch for each day.
 Each day's inputs describe the 28 days before it.`,
-		Example: `  blindcohort export inputs --readings home.csv --weather weather.csv --time-zone Europe/Berlin > inputs.json`,
+		Example: `  blindcohort export inputs --backup models.backup --readings home.csv --weather weather.csv --time-zone Europe/Berlin > inputs.json`,
 		Args:    cobra.NoArgs,
 	}
 	files, flags := addHomeFlags(command), command.Flags()
 	firstDay := flags.Time("date", time.Time{}, []string{time.DateOnly}, "the first `day`, such as 2026-01-31 (default: the first that a meter would forecast)")
 	dayCount := flags.Int("days", 2, "the `count` of days")
+	backupPath := flags.String("backup", "", "the `file` from \"operator backup\", which has the models' holidays")
+	_ = command.MarkFlagRequired("backup")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *dayCount < 1 || *dayCount > maxInputDayCount {
 			return fmt.Errorf("--days is %d, expected 1 to %d", *dayCount, maxInputDayCount)
+		}
+		backup, err := operator.LoadBackup(*backupPath)
+		if err != nil {
+			return err
+		}
+		forecaster, err := models.ParseParameters(backup.Optimizer.GetRecipe().Model)
+		if err != nil {
+			return fmt.Errorf("%s: %w", *backupPath, err)
 		}
 		home, series, err := files.loadHome(command)
 		if err != nil {
@@ -37,7 +49,7 @@ Each day's inputs describe the 28 days before it.`,
 		if flags.Changed("date") {
 			firstDayIndex = int(weather.ConvertToDate(*firstDay) - weather.ConvertToDate(home.Start))
 		}
-		batch, err := onnx.BuildBatch(home.Hourly, series, firstDayIndex, *dayCount)
+		batch, err := onnx.BuildBatch(home.Hourly, series, forecaster.Holidays, firstDayIndex, *dayCount)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/onnx"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/learning/optimizer"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol"
@@ -32,9 +33,13 @@ func newHomeSession(t *testing.T) offlineSession {
 	return s
 }
 
-func (s offlineSession) saveUntrainedBackup(slotCount int) {
+func (s offlineSession) saveUntrainedBackup(slotCount int, holidays ...weather.Date) {
 	r, err := models.NewRecipe(slotCount, 8, 0)
 	s.requireNoError(err)
+	network, err := models.ParseParameters(r.Model)
+	s.requireNoError(err)
+	network.Holidays = holidays
+	r.Model = network.DescribeModel()
 	weights, err := models.DrawInitialWeights(r.Model, [32]byte{})
 	s.requireNoError(err)
 	s.requireNoError(os.RemoveAll("models.backup"))
@@ -71,7 +76,8 @@ func TestExportMentionsEqualModelsOnlyWithSeveralSlots(t *testing.T) {
 
 func TestExportInputs(t *testing.T) {
 	s := newHomeSession(t)
-	output, _, err := executeCommandLine("export inputs --readings home.csv --date 2026-01-30 --days 3")
+	s.saveUntrainedBackup(1)
+	output, _, err := executeCommandLine("export inputs --backup models.backup --readings home.csv --date 2026-01-30 --days 3")
 	s.requireNoError(err)
 	var batch struct {
 		Dates  []string
@@ -84,8 +90,22 @@ func TestExportInputs(t *testing.T) {
 		t.Errorf("the dates are %v and the lengths %v", batch.Dates, shape)
 	}
 	for _, date := range []string{"2025-06-01", "2026-06-01"} {
-		if _, _, err := executeCommandLine("export inputs --readings home.csv --date " + date); err == nil || !strings.Contains(err.Error(), "previous 28 days") {
+		if _, _, err := executeCommandLine("export inputs --backup models.backup --readings home.csv --date " + date); err == nil || !strings.Contains(err.Error(), "previous 28 days") {
 			t.Errorf("%s: error is %v, expected one about the history", date, err)
+		}
+	}
+}
+
+func TestExportInputsCountTheModelsHolidaysAsSundays(t *testing.T) {
+	s, thursday := newHomeSession(t), weather.ConvertToDate(time.Date(2026, 1, 29, 0, 0, 0, 0, time.UTC))
+	for holiday, isExpected := range map[weather.Date]bool{thursday: true, thursday + 100: false} {
+		s.saveUntrainedBackup(1, holiday)
+		output, _, err := executeCommandLine("export inputs --backup models.backup --readings home.csv --date 2026-01-29")
+		s.requireNoError(err)
+		var batch struct{ Inputs onnx.Inputs }
+		s.requireNoError(json.Unmarshal([]byte(output), &batch))
+		if isWeekend := batch.Inputs.Context[0][1] > 0; isWeekend != isExpected {
+			t.Errorf("with the holiday %v, isWeekend is %v, expected %v", holiday, isWeekend, isExpected)
 		}
 	}
 }

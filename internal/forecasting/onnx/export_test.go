@@ -73,7 +73,7 @@ func forecastHomes(t *testing.T, set *models.Set) (inputs Inputs, forecasts tens
 	for profile := range synthetic.Profile(synthetic.ProfileCount) {
 		home := fleet.Generate(synthetic.Home{MeterID: uint32(profile), Profile: profile}, 0, historyDayCount)
 		home.KWh[0] = -0.1 // the meter raises negative forecasts to zero unless the home has exported; the graph does not
-		batch, err := BuildBatch(home, fleet.GetWeather(), historyDayCount, 1)
+		batch, err := BuildBatch(home, fleet.GetWeather(), nil, historyDayCount, 1)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/forecast"
 	"blindcohort/internal/forecasting/models"
@@ -27,11 +28,8 @@ type Inputs struct {
 }
 
 // BuildBatch returns the inputs for dayCount days of home from firstDayIndex on. series may be nil.
-func BuildBatch(home *readings.Hourly, series *weather.Series, firstDayIndex, dayCount int) (*Batch, error) {
-	var (
-		batch   Batch
-		builder features.Builder
-	)
+func BuildBatch(home *readings.Hourly, series *weather.Series, holidays calendar.Holidays, firstDayIndex, dayCount int) (*Batch, error) {
+	batch, builder := Batch{}, features.Builder{Holidays: holidays}
 	for dayIndex := firstDayIndex; dayIndex < firstDayIndex+dayCount; dayIndex++ {
 		date, example, inputs := weather.ConvertToDate(home.GetDate(dayIndex)), new(features.Example), &batch.Inputs
 		if !features.HasHistory(home, dayIndex) {
