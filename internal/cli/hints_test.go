@@ -48,7 +48,7 @@ func TestExpiredOperatorCertificateGetsARemedy(t *testing.T) {
 		s.requireNoError(os.WriteFile("operator.pem", certificate, 0o600))
 		time.Sleep(2 * 365 * 24 * time.Hour)
 		// The address has no host to dial, and the command fails before it would.
-		err = executeQuoted(t.Context(), "blindcohort operator pause --coordinator unused --trust authority/trust.pem --certificate operator.pem")
+		err = executeQuoted(t.Context(), "blindcohort operator pause --coordinator unused.invalid:1 --trust authority/trust.pem --certificate operator.pem")
 		if err == nil || !strings.Contains(err.Error(), "Certificates have expired") || !strings.Contains(err.Error(), "`blindcohort authority renew ") {
 			t.Errorf("the error is %v, expected the remedy for an expired certificate", err)
 		}

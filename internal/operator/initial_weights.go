@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
@@ -52,6 +55,9 @@ func (c *Client) LoadInitialWeights(ctx context.Context, change *control.TaskCha
 // ReadWeights returns the JSON array in the file at path, which must be one model of r.
 func ReadWeights(path string, r recipe.Recipe) ([]float32, error) {
 	data, err := os.ReadFile(path)
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the initial weights: %w", err)
 	}

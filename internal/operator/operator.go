@@ -9,6 +9,7 @@ import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/server/overview"
 )
 
@@ -35,6 +36,11 @@ type Client struct {
 
 // Connect loads the certificates. It contacts no server yet.
 func Connect(settings Settings) (*Client, error) {
+	for _, address := range settings.CoordinatorAddresses {
+		if err := policy.CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("--coordinator: %w", err)
+		}
+	}
 	trust, err := identity.LoadTrust(settings.TrustPath)
 	if err != nil {
 		return nil, err

@@ -31,7 +31,10 @@ type layout struct {
 	// isEnd and the offset hold what the time column's name implies.
 	isEnd, hasOffset bool
 	offsetMinutes    int16
-	values           []valueColumn
+	zoneStatements   *csvfile.ZoneStatements
+	// otherTimes must agree with the time column, which only the order of the known names has preferred to them.
+	otherTimes []csvfile.OtherTimeColumn
+	values     []valueColumn
 	// intervalMinutes is 0 unless each row holds a whole day.
 	intervalMinutes int
 	// spareColumnCount is the number of columns after those of a day that only a 25-hour day fills.
@@ -184,9 +187,7 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 	f.recordRepeats(l.end)
 	f.recordRepeats(l.duration)
 	l.zone, l.repeatedColumns = csvfile.FindZoneColumn(row), f.repeatedColumns
-	for _, name := range options.IgnoredColumns {
-		l.ignored = append(l.ignored, f.findNamedColumns("--ignore-column", name)...)
-	}
+	l.findTimeStatements(f, options)
 	for _, filter := range options.SkippedRows {
 		name, value, _ := strings.Cut(filter, "=")
 		for _, index := range f.findNamedColumns("--skip-rows", name) {
@@ -212,7 +213,7 @@ func resolveLayout(row []string, options *Options) (*layout, error) {
 
 func (l *layout) findTimeColumns(f *columnFinder, options *Options) error {
 	l.date = f.findColumn("--date-column", options.DateColumn, dateColumnNames)
-	l.time = f.findColumn("--time-column", options.TimeColumn, slices.Concat(startColumnNames, endColumnNames))
+	l.time = f.findColumn("--time-column", options.TimeColumn, slices.Concat(startColumnNames, timeColumnNames, endColumnNames))
 	if l.date == absent && l.time == absent {
 		l.time = f.findColumn("", "", periodColumnNames)
 	}
@@ -226,6 +227,31 @@ func (l *layout) findTimeColumns(f *columnFinder, options *Options) error {
 	var err error
 	l.offsetMinutes, l.hasOffset, err = csvfile.FindHeaderOffset(l.names, options.TimeZone, l.time, l.date)
 	return err
+}
+
+// findTimeStatements finds the ignored columns, and what the others say about a row's time.
+func (l *layout) findTimeStatements(f *columnFinder, options *Options) {
+	for _, name := range options.IgnoredColumns {
+		l.ignored = append(l.ignored, f.findNamedColumns("--ignore-column", name)...)
+	}
+	cellRemedy := ""
+	if slices.Contains(l.ignored, l.zone) {
+		l.zone = absent
+	} else if l.zone != absent {
+		cellRemedy = fmt.Sprintf("pass --ignore-column %q", l.names[l.zone])
+	}
+	if slices.Contains(l.ignored, l.end) {
+		l.end = absent
+	}
+	if l.zoneStatements = csvfile.NewZoneStatements(l.names, options.TimeZone, cellRemedy, l.time, l.date); l.time == absent || options.TimeColumn != "" {
+		return
+	}
+	// A column that is named as the start decides against one that is only named as a time.
+	for _, names := range [][]string{startColumnNames, timeColumnNames, endColumnNames} {
+		if slices.Contains(names, f.timeNames[l.time]) {
+			l.otherTimes = csvfile.ListOtherTimeColumns(l.names, func(index int, name string) bool { return slices.Contains(names, name) && !l.isColumnUsed(index) })
+		}
+	}
 }
 
 // findTimestampColumns recognizes a table with one row per channel, whose value columns are named by

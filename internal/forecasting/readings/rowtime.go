@@ -35,8 +35,10 @@ type timeReader struct {
 	firstLine int
 	// lastDate is the date of rows that have none: that of a section row, or of the row above.
 	lastDate string
-	// zoneCell is the time zone that the current row states.
-	zoneCell string
+	// row is nil for the timestamps of a header.
+	row []string
+	// Of the rows that have an end, some have one that equals their start, and some another.
+	hasEqualEnd, hasOtherEnd bool
 	// zoneConflict is the first of titleZones that would change a timestamp.
 	titleZones   []csvfile.TitleZone
 	zoneConflict *csvfile.TitleZone
@@ -64,10 +66,7 @@ func (r *timeReader) readSample(row []string, line int) (sample, error) {
 	if r.date != absent && row[r.date] != "" {
 		r.lastDate = row[r.date]
 	}
-	r.zoneCell = ""
-	if r.zone != absent && r.zone < len(row) && !r.isWide() {
-		r.zoneCell = row[r.zone]
-	}
+	r.row = row
 	s, err := r.parseSample(row[r.time], line)
 	if err == nil && r.form == formInstant {
 		s.setStatedMinutes(r.measureRow(row))
@@ -79,7 +78,9 @@ func (r *timeReader) readSample(row []string, line int) (sample, error) {
 func (r *timeReader) measureRow(row []string) int32 {
 	if r.end != absent && r.end != r.time && r.end < len(row) {
 		if minutes, isValid := measurePeriod(row[r.time], row[r.end]); isValid {
-			if length := r.measureLongPeriod(row[r.time], row[r.end], minutes); length >= longIntervalMinutes {
+			length := r.measureLongPeriod(row[r.time], row[r.end], minutes)
+			isEqual := minutes == 0 && length == 0
+			if r.hasEqualEnd, r.hasOtherEnd = r.hasEqualEnd || isEqual, r.hasOtherEnd || !isEqual; length >= longIntervalMinutes {
 				return length
 			} else if minutes > 60 {
 				return 0
@@ -95,6 +96,15 @@ func (r *timeReader) measureRow(row []string) int32 {
 		duration /= 60
 	}
 	return int32(duration)
+}
+
+// checkEnds fails if the time column is read as the start, and only repeats the end.
+func (r *timeReader) checkEnds() error {
+	if !r.hasEqualEnd || r.hasOtherEnd || r.collector.Timestamps == IntervalEnd || r.collector.Values == Cumulative {
+		return nil
+	}
+	return fmt.Errorf("column %q equals column %q, so it is not the start of the intervals; if it is their end, pass --time-column %[2]q, and otherwise --ignore-column %[2]q",
+		r.names[r.time], r.names[r.end])
 }
 
 // measureLongPeriod returns the minutes from start to end if they exceed an hour, and otherwise less than longIntervalMinutes.
@@ -221,10 +231,8 @@ func (r *timeReader) parseInstant(text string, line int) (sample, error) {
 	if t.Minute < minReadingMinute {
 		return sample{}, fmt.Errorf("timestamp %.40q is before 1980", text)
 	}
-	if r.hasOffset {
-		t.AssumeOffset(r.offsetMinutes)
-	} else if minutes, isStated := csvfile.ParseZoneCell(r.zoneCell); isStated && r.form != formNumber {
-		t.AssumeOffset(minutes)
+	if err := r.applyStatements(&t); err != nil {
+		return sample{}, statementError{err}
 	}
 	r.zoneConflict = cmp.Or(r.zoneConflict, csvfile.FindZoneConflict(r.titleZones, t, r.collector.TimeZone))
 	if t.IsEndOfDay {
@@ -240,4 +248,29 @@ func (r *timeReader) parseInstant(text string, line int) (sample, error) {
 		return sample{}, fmt.Errorf("timestamp %.40q and that of line %d differ in kind; use offsets, local time or Unix time throughout", text, r.firstLine)
 	}
 	return sample{minute: t.Minute, second: t.Second, offsetMinutes: t.OffsetMinutes, line: uint32(line)}, nil
+}
+
+// statementError is about a readable timestamp that another statement of its table contradicts.
+type statementError struct{ error }
+
+// applyStatements gives t the offset that the header or its row states. It fails if they state another zone or another time.
+func (r *timeReader) applyStatements(t *csvfile.Timestamp) error {
+	if r.hasOffset {
+		t.AssumeOffset(r.offsetMinutes)
+	}
+	// The row of a whole day, or of an interval's number, has only the midnight that starts it.
+	isDay, zoneCell := r.isWide() || r.form == formNumber, ""
+	if r.zone != absent && r.zone < len(r.row) && !isDay {
+		zoneCell = r.row[r.zone]
+	}
+	if err := r.zoneStatements.ApplyTo(t, zoneCell); err != nil || isDay {
+		return err
+	}
+	for _, other := range r.otherTimes {
+		if other.Contradicts(r.row, *t, r.collector.TimeZone) {
+			return fmt.Errorf("columns %q and %q have different times, %.40q and %.40q; name the intervals' column with --time-column",
+				r.names[r.time], r.names[other.Index], r.row[r.time], r.row[other.Index])
+		}
+	}
+	return nil
 }

@@ -56,8 +56,8 @@ func CheckSettings(ctx context.Context, path string, options Options) error {
 	for headerIndex := 0; ; headerIndex++ {
 		c := newCollector(settings{Options: options, checkCanceled: ctx.Err})
 		switch err := c.checkTimestamps(io.NewSectionReader(input, 0, info.Size()), headerIndex); {
-		case errors.Is(err, ErrNoTimeZone), errors.Is(err, errNoTimestamp):
-			if !errors.Is(cause, ErrNoTimeZone) {
+		case errors.Is(err, ErrNoTimeZone), errors.Is(err, errNoTimestamp), errors.As(err, new(statementError)):
+			if !errors.Is(cause, ErrNoTimeZone) && !errors.As(cause, new(statementError)) {
 				cause = err
 			}
 		case errors.Is(err, csvfile.ErrNoHeader):
@@ -120,13 +120,16 @@ func (c *collector) checkTimestamps(input io.Reader, headerIndex int) error {
 // resolveTimeLayout returns the time columns of a header, or nil if row has none.
 func resolveTimeLayout(row []string, options *Options) *layout {
 	l := &layout{names: slices.Clone(row), date: absent, time: absent, zone: csvfile.FindZoneColumn(row), end: absent, duration: absent}
-	if findTimestampColumns(row) > 0 || len(row) > 1 && l.findTimeColumns(newColumnFinder(row), options) == nil {
+	l.meter, l.channel, l.unit, l.net = absent, absent, absent, absent
+	if f := newColumnFinder(row); findTimestampColumns(row) > 0 || len(row) > 1 && l.findTimeColumns(f, options) == nil {
+		l.repeatedColumns = f.repeatedColumns
+		l.findTimeStatements(f, options)
 		return l
 	}
 	return nil
 }
 
-// checkTimestamp returns nil, errNoTimestamp or ErrNoTimeZone. Of earlier rows it uses only the date.
+// checkTimestamp returns nil, errNoTimestamp, ErrNoTimeZone or a [statementError]. Of earlier rows it uses only the date.
 func (r *timeReader) checkTimestamp(row []string, line int) error {
 	if r.readSectionRow(row) && r.date != absent || len(row) <= max(r.date, r.time) {
 		return errNoTimestamp
@@ -137,7 +140,9 @@ func (r *timeReader) checkTimestamp(row []string, line int) error {
 		r.parser = csvfile.TimestampParser{DateOrder: MonthFirst}
 		_, err = r.readSample(row, line)
 	}
-	if err != nil {
+	if errors.As(err, new(statementError)) {
+		return err
+	} else if err != nil {
 		return errNoTimestamp
 	}
 	return r.collector.checkTimeBase(r.collector.timeBase)

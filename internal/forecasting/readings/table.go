@@ -67,7 +67,7 @@ func readTable(rows *csvfile.Rows, second secondHeader, c *collector) error {
 		return err
 	}
 	c.dateOrder = t.times.parser.DateOrder
-	return errors.Join(t.checkTitleZones(), t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
+	return errors.Join(t.checkTitleZones(), t.times.checkEnds(), t.checkCommodities(), t.times.parser.CheckDateOrder(), t.numbers.CheckDecimalMark())
 }
 
 func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {

@@ -17,11 +17,9 @@ var (
 		"meterid", "lclid", "nmi", "mpan", "prm", "ean", "eancode", "meternumber", "meter", "householdid",
 		"household", "homeid", "customerid", "customer", "id", "cups", "pod", "mprn",
 	}
-	startColumnNames = []string{
-		"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime",
-		"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora",
-	}
-	endColumnNames = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
+	startColumnNames = []string{"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime"}
+	timeColumnNames  = []string{"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
+	endColumnNames   = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
 	// These columns only state the length of an interval whose start another column has.
 	untilColumnNames    = []string{"to", "totime", "until", "untiltime", "bis"}
 	durationColumnNames = []string{"duration", "durationminutes", "durationmin", "intervallength", "intervalminutes"}
@@ -71,7 +69,7 @@ var (
 	// consumptionWords say that a column is consumption, and neutralWords say nothing about its direction.
 	consumptionWords = strings.Fields(`usage use used consumed load demand mains delivered purchased verbraucher verbrauch stromverbrauch energieverbrauch
 		strombezug verbruik consumo consommation forbruk forbrug forbrukning kulutus zuzycie pobrana prelievo prelevata soutiree`)
-	neutralWords = strings.Fields(`k m w h kw wh kwh mwh hh per half hour hourly interval min minute minutes in of value values reading readings quantity amount
+	neutralWords = strings.Fields(`k m w h hr hrs kw wh whr whrs kwh kwhr kwhrs mwh hh per half hour hours hourly interval min minute minutes in of value values reading readings quantity amount
 		volume total sum mean average avg active real grid meter metered home house household energy energie energia energi puissance leistung wirkleistung
 		wirkenergie wirkarbeit vermogen potencia potenza activa attiva wert messwert menge valeur valor waarde`)
 	// genericColumnNames may give a commodity or describe a home. supplyPointNames identify the meter of one commodity.
@@ -92,8 +90,11 @@ var (
 		regexp.MustCompile(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
 		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
 	}
-	pricePattern     = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
-	camelCasePattern = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
+	// wattHourPattern matches the spellings of Wh, and otherProductPattern those of a power times another time or quantity.
+	wattHourPattern     = regexp.MustCompile(`(?i)w[ _.*·⋅∙•×‑–-]*(?:h|hrs?|hours?)(\PL|$)`)
+	otherProductPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL|[.-](?:s|sec|min|d)(?:\PL|$))`)
+	pricePattern        = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
+	camelCasePattern    = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
 	// feedInPattern matches what means export: phrases, the register names 2.8.x, A- and -A, and the stems of
 	// German and Dutch compounds.
 	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|([AEP][-−–]|[-−–][AEP])( *[(\[/]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
@@ -201,7 +202,7 @@ func mayIncludeChannel(name, other string, isSameDirection bool) bool {
 
 // inferUnit returns the unit in a column's name. A price per kWh has none.
 func inferUnit(name string) unit {
-	if pricePattern.MatchString(name) {
+	if name = wattHourPattern.ReplaceAllString(name, "Wh$1"); pricePattern.MatchString(name) || otherProductPattern.MatchString(name) {
 		return unit{}
 	}
 	for _, pattern := range unitPatterns {

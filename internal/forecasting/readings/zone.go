@@ -167,6 +167,9 @@ func (r *repeatedHour) isCopy(samples []sample, index int) bool {
 
 // mayEndFirstPass reports whether s follows a repeated hour that has occurred once.
 func (r *repeatedHour) mayEndFirstPass(s sample) bool {
+	if s.second < 0 { // it was only rounded up to the hour
+		return false
+	}
 	return s.minute > r.last.minute && s.minute <= r.last.minute+60 && r.occurrenceCounts[s.getSecond()-3600] == 1
 }
 

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"blindcohort/internal/platform/csvfile"
 )
@@ -16,11 +14,13 @@ const absent = -1
 
 // The patterns match normalized names. The group of a quantity's pattern is its unit.
 var (
-	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime", "dtiso", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
+	timeNames = []string{"timestamp", "datetime", "time", "validtime", "start", "starttime", "from", "dtiso", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
 	// endNames name a column of times or of hours that are the ends of their intervals.
 	endNames  = []string{"periodend", "intervalend", "end", "endtime", "hourending"}
 	dateNames = []string{"date", "day", "datum", "fecha"}
 	hourNames = []string{"hour", "hr", "hh", "stunde", "uur", "heure"}
+	// minuteNames lacks min and mm, which are more often a temperature and a precipitation.
+	minuteNames = []string{"minute", "minuut", "minuto"}
 
 	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?` + temperatureUnitPattern)
 	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)` + irradianceUnitPattern)
@@ -31,11 +31,13 @@ var (
 
 // columns locates the columns of a weather file. One that the file lacks has the index absent.
 type columns struct {
-	date, time, hour, timeZone, temperature, irradiance int
-	temperatureUnit                                     byte // 'c', 'f' or 'k'; 0 until a row of units states it
-	irradianceUnit                                      irradianceUnit
+	date, time, hour, minute, timeZone, temperature, irradiance int
+	temperatureUnit                                             byte // 'c', 'f' or 'k'; 0 until a row of units states it
+	irradianceUnit                                              irradianceUnit
 	// An irradiance is the mean of the interval that starts at its timestamp, unless one of these is set.
 	isEnd, isInstant bool
+	otherTimes       []csvfile.OtherTimeColumn // must agree with the time column
+	qualities        []int                     // rate the values
 }
 
 var errNoTimeColumn = errors.New("the header has no column timestamp")
@@ -49,13 +51,21 @@ func findColumns(header []string) (c columns, err error) {
 		}
 		return absent
 	}
-	c.hour, c.timeZone = absent, csvfile.FindZoneColumn(header)
+	c.hour, c.minute, c.timeZone = absent, absent, csvfile.FindZoneColumn(header)
 	if c.date, c.time = findTimeColumn(dateNames), findTimeColumn(timeNames); c.time == absent {
 		c.time = findTimeColumn(endNames)
 		c.isEnd = c.time != absent
 	}
+	c.otherTimes = csvfile.ListOtherTimeColumns(header, func(index int, name string) bool {
+		return index != c.time && (slices.Contains(timeNames, name) || c.isEnd && slices.Contains(endNames, name))
+	})
 	if c.time == absent {
-		c.date, c.time, c.hour = absent, c.date, findTimeColumn(hourNames)
+		c.date, c.time, c.hour, c.minute = absent, c.date, findTimeColumn(hourNames), findTimeColumn(minuteNames)
+	}
+	for index, name := range header {
+		if slices.ContainsFunc(csvfile.SplitWords(name), func(word string) bool { return slices.Contains(csvfile.QualityWords, word) }) {
+			c.qualities = append(c.qualities, index)
+		}
 	}
 	if c.time == absent {
 		return c, errNoTimeColumn
@@ -113,24 +123,4 @@ func (c *columns) convertToCelsius(temperature float64) float64 {
 		return temperature - 273.15
 	}
 	return temperature
-}
-
-// findOffset returns the UTC offset of timestamps that have none, if a column's name states it or the
-// title rows do, as in an Open-Meteo export.
-func (c *columns) findOffset(rows *csvfile.Rows, zone *time.Location) (minutes int16, isStated bool, err error) {
-	if minutes, isStated, err = csvfile.FindHeaderOffset(rows.Header, zone, c.time, c.date); !isStated {
-		minutes, isStated = findOpenMeteoOffset(rows)
-	}
-	return minutes, isStated || rows.HasUTCTitle(), err
-}
-
-func findOpenMeteoOffset(rows *csvfile.Rows) (minutes int16, isStated bool) {
-	for rowIndex := 1; rowIndex < len(rows.Titles) && !isStated; rowIndex++ {
-		names, values := rows.Titles[rowIndex-1], rows.Titles[rowIndex]
-		if index := slices.Index(names, "utc_offset_seconds"); index != absent && index < len(values) {
-			seconds, err := strconv.ParseInt(values[index], 10, 17)
-			minutes, isStated = int16(seconds/60), err == nil
-		}
-	}
-	return minutes, isStated
 }

@@ -64,18 +64,18 @@ type tableReader struct {
 	irradiances   sampleList // in irradianceUnit
 	statedOffsets map[datedOffset]bool
 
-	offsetMinutes int16
-	hasOffset     bool
-	titleZones    []csvfile.TitleZone
-	isOpenMeteo   bool
+	zones       *csvfile.ZoneReader
+	isOpenMeteo bool
 	// hasLocalTime means that some row is not in UTC.
 	hasLocalTime bool
 	// hasIrradianceMark means that an irradiance has a point or comma. Only there can it separate thousands.
 	hasIrradianceMark bool
 	// hasClock means that some row is not at the start of its day.
-	hasClock    bool
-	isPastTable bool
-	rowCount    int
+	hasClock bool
+	// hasUnusedClock means that a row without a time of day has one in another column.
+	hasUnusedClock bool
+	isPastTable    bool
+	rowCount       int
 }
 
 func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*tableReader, error) {
@@ -85,24 +85,27 @@ func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*table
 	}
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
-	_, r.isOpenMeteo = findOpenMeteoOffset(r.rows)
-	r.titleZones = r.rows.ListTitleZones(zone, func([]string) bool { return false })
+	_, r.isOpenMeteo = r.rows.FindOpenMeteoOffset()
 	var err error
-	if r.offsetMinutes, r.hasOffset, err = r.findOffset(r.rows, zone); err == nil {
+	if r.zones, err = r.rows.NewZoneReader(zone, r.time, r.date, r.hour); err == nil {
 		err = cmp.Or(r.rows.VisitRows(r.visitRow), r.timestamps.CheckDateOrder())
 	}
+	hasSeveralEnergies := r.irradianceUnit.isEnergy && r.irradiances.hasDifferentDuplicates()
 	r.temperatures, r.irradiances = r.temperatures.mergeDuplicates(), r.irradiances.mergeDuplicates().removeIrradianceCodes()
 	switch {
 	case r.temperatureUnit == 0 && r.temperature != absent:
-		return nil, fmt.Errorf("column %.40q has no unit; rename it temperature_c or temperature_f", r.rows.Header[r.temperature])
+		return nil, fmt.Errorf("column %.40q has no unit; rename it temperature_c, temperature_f or temperature_k", r.rows.Header[r.temperature])
 	case err != nil:
 		return nil, err
 	case len(r.temperatures) == 0:
 		return nil, errors.New("no rows with a temperature follow the header")
 	case zone == nil && !r.hasLocalTime:
 		return nil, ErrUnknownTimeZone
-	case r.irradiance != absent && !r.hasClock && r.rowCount >= minHourlyRowCount*len(r.temperatures):
+	case (r.irradiance != absent || r.hasUnusedClock) && !r.hasClock && r.rowCount >= minHourlyRowCount*len(r.temperatures):
 		return nil, errors.New("each day has several rows but no times of day; rename their column time, or hour if it has numbers")
+	case hasSeveralEnergies:
+		return nil, fmt.Errorf("column %.40q has different energies for one timestamp, which may be parts of its interval; name the column of their minutes minute, or keep one row per timestamp",
+			r.rows.Header[r.irradiance])
 	case r.hasIrradianceMark:
 		return r, r.numbers.CheckDecimalMark()
 	}
@@ -161,7 +164,7 @@ func (r *tableReader) addRow(row []string) error {
 	if isHeader, err := r.rows.IsRepeatedHeader(row, r.time); isHeader {
 		return err
 	}
-	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.hour, r.timeZone, r.temperature, r.irradiance)); err != nil {
+	if err := r.rows.CheckCellCount(row, 1+max(r.date, r.time, r.hour, r.minute, r.timeZone, r.temperature, r.irradiance)); err != nil {
 		return err
 	}
 	t, timeErr := r.parseTimestamp(row)
@@ -181,6 +184,7 @@ func (r *tableReader) addRow(row []string) error {
 		return errors.New("the hour 24 shows that the times are the ends of their intervals; rename the column hour_ending or period_end")
 	}
 	r.rowCount, r.hasClock = r.rowCount+1, r.hasClock || localTime.Hour() != 0
+	r.hasUnusedClock = r.hasUnusedClock || t.IsDateOnly && slices.ContainsFunc(row, func(cell string) bool { _, isClock := csvfile.ParseClock(cell); return isClock })
 	if t.Base != csvfile.BaseWallClock {
 		r.statedOffsets[datedOffset{ConvertToDate(localTime), t.OffsetMinutes}] = true
 	}
@@ -198,28 +202,27 @@ func (r *tableReader) parseTimestamp(row []string) (csvfile.Timestamp, error) {
 	if r.date != absent {
 		text = csvfile.JoinDateAndTime(row[r.date], formatClock(text))
 	} else if r.hour != absent && !strings.Contains(text, ":") {
-		text = csvfile.JoinDateAndTime(text, formatClock(row[r.hour]))
+		clock := formatClock(row[r.hour])
+		if r.minute != absent && clock != row[r.hour] {
+			clock = fmt.Sprintf("%s:%02s", row[r.hour], row[r.minute])
+		}
+		text = csvfile.JoinDateAndTime(text, clock)
 	}
 	t, err := r.timestamps.Parse(text, r.rows.Line)
-	// A date alone names a local day, whatever the file's offset.
-	if r.timeZone != absent && !t.IsDateOnly {
-		if minutes, isStated := csvfile.ParseZoneCell(row[r.timeZone]); isStated {
-			t.AssumeOffset(minutes)
+	if err == nil {
+		err = r.zones.ApplyTo(&t, row)
+	}
+	if err != nil {
+		return t, err
+	}
+	for _, other := range r.otherTimes {
+		if other.Contradicts(row, t, r.zone) {
+			return t, fmt.Errorf("columns %.40q and %.40q have different times, %.40q and %.40q; keep only the one for which the values hold",
+				r.rows.Header[r.time], r.rows.Header[other.Index], row[r.time], row[other.Index])
 		}
 	}
-	if r.hasOffset && !t.IsDateOnly {
-		t.AssumeOffset(r.offsetMinutes)
-	}
-	if conflict := csvfile.FindZoneConflict(r.titleZones, t, r.zone); conflict != nil && err == nil && !t.IsDateOnly {
-		offset := time.Date(1970, 1, 1, 0, int(t.Minute), 0, 0, conflict.Location).Format("-07:00")
-		titleRemedy := "add its offset to the time column's name, as in \"time (UTC" + offset + ")\""
-		if conflict.HasSummerTime() {
-			titleRemedy = "export them in UTC, or append to each the offset of its season, here " + offset
-		}
-		err = conflict.NewConflictError(titleRemedy, "remove the title")
-	}
-	r.hasLocalTime = r.hasLocalTime || err == nil && (t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0)
-	return t, err
+	r.hasLocalTime = r.hasLocalTime || t.Base == csvfile.BaseWallClock || t.OffsetMinutes != 0
+	return t, nil
 }
 
 // convertToLocalTime returns a time whose date and clock are the homes'.
@@ -238,9 +241,9 @@ func formatClock(text string) string {
 	return text
 }
 
-// parseValue returns the value in the column's unit, or NaN for a missing value or an absent column.
+// parseValue returns the value in the column's unit, or NaN for a missing value, a placeholder or an absent column.
 func (r *tableReader) parseValue(row []string, index int, convert func(float64) float64, low, high float64, unit string) (float64, error) {
-	if index == absent {
+	if index == absent || csvfile.FindFaultyQuality(row, csvfile.ListRatingColumns(r.qualities, index)) != absent {
 		return math.NaN(), nil
 	}
 	value, err := r.numbers.Parse(row[index], r.rows.Line)

@@ -36,6 +36,16 @@ func (l *sampleList) addSample(s sample, value float64) {
 	}
 }
 
+// hasDifferentDuplicates reports whether two samples have one timestamp and different values.
+func (l sampleList) hasDifferentDuplicates() bool {
+	values := map[int32]float64{}
+	return slices.ContainsFunc(l, func(s sample) bool {
+		previous, isDuplicate := values[s.writtenMinute]
+		values[s.writtenMinute] = s.value
+		return isDuplicate && previous != s.value
+	})
+}
+
 // mergeDuplicates sorts l in place, and returns it with one mean per timestamp.
 func (l sampleList) mergeDuplicates() sampleList {
 	// Rows that are all at midnight name their days, whatever their offset.

@@ -60,10 +60,9 @@ func FindHeaderOffset(header []string, zone *time.Location, indexes ...int) (min
 			continue
 		}
 		name := header[index]
-		area, city := path.Split(zone.String())
 		switch minutes, isStated = findNamedOffset(name); {
 		case !isStated:
-		case area != "" && area != "Etc/" && strings.Contains(NormalizeName(name), NormalizeName(city)):
+		case namesCity(name, zone):
 			return 0, false, nil
 		case !hasQualifiedOffset(name):
 			return minutes, true, nil
@@ -73,6 +72,12 @@ func FindHeaderOffset(header []string, zone *time.Location, indexes ...int) (min
 		}
 	}
 	return 0, false, nil
+}
+
+// namesCity reports whether text has the city of zone, which may be nil.
+func namesCity(text string, zone *time.Location) bool {
+	area, city := path.Split(zone.String())
+	return area != "" && area != "Etc/" && strings.Contains(NormalizeName(text), NormalizeName(city))
 }
 
 // getSeasonOffsets returns zone's UTC offsets in January and July, in minutes.
@@ -101,9 +106,9 @@ func FindZoneColumn(header []string) int {
 	})
 }
 
-// ParseZoneCell returns the offset that a cell such as UTC or +01:00 states. The name of a region states
+// parseZoneCell returns the offset that a cell such as UTC or +01:00 states. The name of a region states
 // none, and neither does GMT, which alternates with BST.
-func ParseZoneCell(cell string) (minutes int16, isStated bool) {
+func parseZoneCell(cell string) (minutes int16, isStated bool) {
 	if cell == "" || cell == "GMT" {
 		return 0, false
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -62,6 +63,18 @@ var (
 // HasUTCTitle reports whether a title row says that the timestamps are in UTC.
 func (r *Rows) HasUTCTitle() bool {
 	return slices.ContainsFunc(r.Titles, func(row []string) bool { return titleZonePattern.MatchString(strings.Join(row, " ")) })
+}
+
+// FindOpenMeteoOffset returns the UTC offset in the title rows of an Open-Meteo export.
+func (r *Rows) FindOpenMeteoOffset() (minutes int16, isStated bool) {
+	for rowIndex := 1; rowIndex < len(r.Titles) && !isStated; rowIndex++ {
+		names, values := r.Titles[rowIndex-1], r.Titles[rowIndex]
+		if index := slices.Index(names, "utc_offset_seconds"); index >= 0 && index < len(values) {
+			seconds, err := strconv.ParseInt(values[index], 10, 17)
+			minutes, isStated = int16(seconds/60), err == nil
+		}
+	}
+	return minutes, isStated
 }
 
 // TitleZone is an offset or a region that a title names. It is never applied, because the title may not describe the timestamps.
