@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +14,7 @@ import (
 	"blindcohort/internal/forecasting/calendar"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/forecasting/profiles"
-	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/totals"
 	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/operator"
 	"blindcohort/internal/protocol/control"
@@ -82,22 +81,22 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 	} else if err != nil {
 		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
 	}
-	totals, err := o.loadTotals(date)
-	if err != nil {
-		return nil, err
+	var hourTotals []float64
+	hourStarts := listHourStarts(date, cmp.Or(o.zone, time.UTC))
+	if o.totalPath != "" {
+		if hourTotals, err = totals.Load(o.totalPath, o.zone, hourStarts); err != nil {
+			return nil, fmt.Errorf("--total: %w", err)
+		}
 	}
 	content, layout := bytes.NewBufferString("timestamp,group,home_count,expected_kwh,noise_sd_kwh\n"), time.RFC3339
 	if o.zone == nil {
 		layout = "2006-01-02T15:04:05"
 	}
-	for _, start := range listHourStarts(date, cmp.Or(o.zone, time.UTC)) {
+	for hourIndex, start := range hourStarts {
 		hour := start.Hour()
 		expected := profiles.ListExpected(demands, hour)
-		if totals != nil {
-			if math.IsNaN(float64(totals[hour])) {
-				return nil, fmt.Errorf("--total %s has no value for the hour from %s", o.totalPath, start.Format(layout))
-			}
-			profiles.ScaleToTotal(expected, float64(totals[hour]))
+		if hourTotals != nil {
+			profiles.ScaleToTotal(expected, hourTotals[hourIndex])
 		}
 		for index, demand := range demands {
 			fmt.Fprintf(content, "%s,%d,%d,%.3f,%.3f\n", start.Format(layout), demand.Group, demand.HomeCount, expected[index], demand.NoiseSD[hour])
@@ -130,29 +129,6 @@ func (o *forecastOptions) chooseDate(series *weather.Series, warnings io.Writer)
 		return coverage.Last
 	}
 	return cmp.Or(o.date, tomorrow)
-}
-
-// loadTotals returns the kWh of date by clock hour, or nil without --total.
-func (o *forecastOptions) loadTotals(date weather.Date) ([]float32, error) {
-	if o.totalPath == "" {
-		return nil, nil
-	}
-	file, err := readings.Load(o.totalPath, readings.Options{TimeZone: o.zone})
-	if errors.Is(err, readings.ErrNoTimeZone) { // local time, like that of the output
-		file, err = readings.Load(o.totalPath, readings.Options{TimeZone: time.UTC})
-	}
-	if err != nil {
-		return nil, fmt.Errorf("--total expects the columns timestamp and kwh: %w", err)
-	}
-	series := file.GetHourly()
-	if len(series) != 1 {
-		return nil, fmt.Errorf("--total %s has %d series, expected one with the sum of all homes", o.totalPath, len(series))
-	}
-	dayIndex := int(date - weather.ConvertToDate(series[0].Start))
-	if dayIndex < 0 || dayIndex >= series[0].GetDayCount() {
-		return nil, fmt.Errorf("--total %s has no values on %s", o.totalPath, date)
-	}
-	return series[0].GetDay(dayIndex), nil
 }
 
 // listHourStarts returns the full hours of a local day: 23 or 25 when the clocks change.
