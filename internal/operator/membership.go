@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,10 +54,7 @@ func (c *Client) ReplaceReplica(ctx context.Context, groupName string, oldID uin
 			addresses = append(addresses, member.PeerAddress)
 		}
 	}
-	if err := c.checkSleepingMeters(ctx, report, group, oldID, replacement.ID); err != nil {
-		return err
-	}
-	if err := c.checkLeaseAddresses(ctx, report, group, oldID, replacement.ID); err != nil {
+	if err := errors.Join(c.checkLeaseAddresses(ctx, report, group, oldID, replacement.ID), c.checkSleepingMeters(ctx, report, group, oldID, replacement.ID)); err != nil {
 		return err
 	}
 	request := &replacementRequest{client: c, addresses: addresses, oldID: oldID, replacement: replacement, onAccepted: sync.OnceFunc(onAccepted)}

@@ -93,29 +93,16 @@ func (r *replacementRequest) getNewestStatus(ctx context.Context) (newest *contr
 }
 
 // checkSleepingMeters refuses to remove a running replica if meters may be asleep that know no other of its group.
+// That needs no evidence of sleeping meters: servers do not see those outside a sample, and a meter learns no address during a round.
 // It asks the replicas directly, because the report may predate the operator's last step.
 func (c *Client) checkSleepingMeters(ctx context.Context, report *overview.Report, group *control.GroupStatus, oldID, newID uint64) error {
-	if !mayHaveSleepingMeters(report.Status) {
+	if report.Policy == nil {
 		return nil
 	}
 	// A new address is published after the open round, and a meter may then sleep for MaxIdleDelay.
 	minUptime := protocol.MaxIdleDelay + report.Policy.ShareLifetime
 	return c.checkGroup(ctx, group, func(replicas []control.MemberStatus) error {
 		return checkRemainingReplicas(replicas, oldID, newID, minUptime)
-	})
-}
-
-// mayHaveSleepingMeters does not rely on the replicas' counts alone: a restart resets them, and they lack the meters outside a sample.
-func mayHaveSleepingMeters(status *control.Status) bool {
-	if status.Policy == nil {
-		return false
-	}
-	delay := max(status.Schedule.RoundInterval, status.WindowOpeningTime.Sub(status.Time))
-	if status.Draws != nil {
-		delay = max(delay, status.Draws.NextTime.Sub(status.Time))
-	}
-	return status.Policy.IsSampled() || delay > protocol.MinSleepTime || slices.ContainsFunc(overview.ListReplicas(status), func(member control.MemberStatus) bool {
-		return member.SleepingCount+member.NextTaskSleepingCount > 0
 	})
 }
 

@@ -131,7 +131,7 @@ func TestReplacementGuardsDistinguishAnElectionFromAPartition(t *testing.T) {
 }
 
 func TestReplacementGuardReportsAStoppedReplicaAndItsReasonAtATimeout(t *testing.T) {
-	report := &overview.Report{Status: &control.Status{Policy: new(policy.Policy), Schedule: control.Schedule{RoundInterval: 6 * time.Hour}}}
+	report := &overview.Report{Status: &control.Status{Policy: new(policy.Policy)}}
 	for _, timeout := range []time.Duration{8 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			client, group := newMockGroup(t, 0, time.Hour, 3*time.Second)
@@ -147,19 +147,10 @@ func TestReplacementGuardReportsAStoppedReplicaAndItsReasonAtATimeout(t *testing
 	}
 }
 
-func TestMetersMaySleepWithoutBeingCounted(t *testing.T) {
-	now, unsampled := time.Unix(1e9, 0), new(policy.Policy)
-	for name, test := range map[string]struct {
-		status   control.Status
-		expected bool
-	}{
-		"rounds that follow each other":   {control.Status{Policy: unsampled, Draws: new(control.DrawStatus)}, false},
-		"a sampled task":                  {control.Status{Policy: &policy.Policy{SampleFraction: 0.1}}, true},
-		"the successor of a sampled task": {control.Status{Policy: unsampled, Draws: &control.DrawStatus{NextTime: now.Add(time.Hour)}}, true},
-		"a closed window":                 {control.Status{Policy: unsampled, WindowOpeningTime: now.Add(time.Hour)}, true},
-	} {
-		if test.status.Time = now; mayHaveSleepingMeters(&test.status) != test.expected {
-			t.Errorf("%s: mayHaveSleepingMeters is %v", name, !test.expected)
-		}
-	}
+func TestLastKnownReplicaIsKeptWithoutEvidenceOfSleepingMeters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, group := newMockGroup(t, 0, time.Hour, 0)
+		report := &overview.Report{Status: &control.Status{Policy: new(policy.Policy), Schedule: control.DefaultSchedule}}
+		expectRefusal(t, client.checkSleepingMeters(t.Context(), report, group, 3, 5), "no running replica of this group but 3")
+	})
 }

@@ -72,7 +72,6 @@ func TestWaitingReplacementDoesNotUndoItsCorrection(t *testing.T) {
 func TestLastReplicaThatSleepingMetersKnowIsReplacedOnlyIfItIsDown(t *testing.T) {
 	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
-	s.expectSuccess("operator schedule --round-interval 6h")
 	group := slices.Clone(s.Layout.Groups[1])
 	members := group[0].Members
 	for _, old := range group {
@@ -127,6 +126,11 @@ func TestLastReplicaInTheLeaseIsReplacedOnlyAfterANewLease(t *testing.T) {
 			s.Check(err)
 			s.expectSuccess("operator task " + s.writeFile(wire.Marshal(task)))
 			waitForDisallowedCount(0)
+			// The meters may not have fetched that lease yet.
+			if _, err := s.execute(commandLine); err == nil || strings.Contains(err.Error(), "the published lease") || !strings.Contains(err.Error(), "meters may be asleep") {
+				t.Fatalf("the error is %v, expected only the refusal for sleeping meters", err)
+			}
+			s.StopServer(old)
 		}
 		s.expectSuccess(commandLine)
 		s.StopServer(old)
