@@ -16,8 +16,9 @@ func (s *State) findLeaseBlockingReason(now time.Time) string {
 	switch allowed, disallowed := directory.Restrict(lease, nil); {
 	case s.task.Policy.IsObsolete():
 		return "a new task: " + control.FormatNewTaskRemedy(disallowed)
-	case lease.IsExpired(now.Add(s.schedule.CheckInWindow + s.schedule.UploadWindow)):
-		return fmt.Sprintf("a new lease: the task's expiry %s leaves no time for a round; %s", lease.GetExpiry().Format(time.RFC3339), control.ExpiryRemedy)
+	case lease.IsExpired(now.Add(s.getMaxUploadAge())): // an outage can extend the windows up to that age
+		return fmt.Sprintf("a new lease: the task's expiry %s leaves no time for a round, which may take %v; %s",
+			lease.GetExpiry().Format(time.RFC3339), s.getMaxUploadAge(), control.ExpiryRemedy)
 	case len(lease.Addresses) > 0 && !allowed.IsComplete(): // without any, every meter is configured with all addresses
 		return "a lease with an address of every group: " + control.FormatAddressRemedy(disallowed)
 	}

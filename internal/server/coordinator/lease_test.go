@@ -40,15 +40,16 @@ func TestUpgradeEndsOpenRoundAndWaitsForTask(t *testing.T) {
 }
 
 func TestNoRoundOpensWithoutUsableLease(t *testing.T) {
-	inOneHour, inOneMinute := time.Now().Add(time.Hour).Unix(), time.Now().Add(time.Minute).Unix()
+	inOneDay, inOneHour, inOneMinute := time.Now().Add(24*time.Hour).Unix(), time.Now().Add(time.Hour).Unix(), time.Now().Add(time.Minute).Unix()
 	for name, test := range map[string]struct {
 		lease    policy.Lease
 		expected string
 	}{
-		"one address of each group":  {policy.Lease{ExpiryUnix: inOneHour, Addresses: []string{"c:1", "s:1"}}, ""},
-		"no addresses":               {policy.Lease{ExpiryUnix: inOneHour}, ""},
-		"no address of the shard":    {policy.Lease{ExpiryUnix: inOneHour, Addresses: []string{"c:1"}}, "--add-address s:1,s:2"},
+		"one address of each group":  {policy.Lease{ExpiryUnix: inOneDay, Addresses: []string{"c:1", "s:1"}}, ""},
+		"no addresses":               {policy.Lease{ExpiryUnix: inOneDay}, ""},
+		"no address of the shard":    {policy.Lease{ExpiryUnix: inOneDay, Addresses: []string{"c:1"}}, "--add-address s:1,s:2"},
 		"expires within the windows": {policy.Lease{ExpiryUnix: inOneMinute}, control.ExpiryRemedy},
+		"expires during an outage":   {policy.Lease{ExpiryUnix: inOneHour}, control.ExpiryRemedy},
 		"expired":                    {policy.Lease{}, control.ExpiryRemedy},
 	} {
 		state := newState([32]byte{})

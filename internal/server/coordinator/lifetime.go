@@ -51,9 +51,12 @@ func (s *State) computeKeyDeadline() int64 {
 	return s.round.openingUnixNano + int64(s.task.Policy.ShareLifetime/4*3)
 }
 
+// getMaxUploadAge returns the age of a round at which its uploads close at the latest.
+func (s *State) getMaxUploadAge() time.Duration { return s.task.Policy.ShareLifetime / 8 * 7 }
+
 // computeRemainingUploadTime returns the time until the uploads must close, whatever the schedule says.
 func (s *State) computeRemainingUploadTime(observed *observations) time.Duration {
-	return max(s.task.Policy.ShareLifetime/8*7-s.measureRoundAge(observed), 0)
+	return max(s.getMaxUploadAge()-s.measureRoundAge(observed), 0)
 }
 
 // abandonIfExpired returns the command that ends an open round whose key has expired, or nil.
