@@ -55,7 +55,8 @@ valid, and homes keep the budget that they have spent. See docs/recovery.md.`,
 	}
 	a.setKeyringAction(command, (*authority.Registry).RepeatTask, func(registry *authority.Registry, _ []string) (string, error) {
 		return "Replaced the receipt key. Next, run `blindcohort operator pause`, and wait until `blindcohort status` shows no open round. " +
-				"Then renew every server's file, restart the servers, and run `blindcohort operator task` and `blindcohort operator resume --rounds 1`.",
+				"Then renew every server's file, restart the servers, and run `blindcohort operator task`. If training was running, continue it with " +
+				"`blindcohort operator resume --rounds 1`.",
 			registry.RotateReceiptKey()
 	})
 	return command

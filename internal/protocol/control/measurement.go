@@ -111,8 +111,10 @@ func (g Group) GetPublicData(ctx context.Context) ([]byte, error) {
 	return *data, nil
 }
 
-// HasMeasurementsOf reports whether b has every round of the latest results in earlier.
+// HasMeasurementsOf reports whether b has every round of the results in earlier, except those that later years have displaced.
 func (b *Backup) HasMeasurementsOf(earlier *Backup) bool {
-	latest, err := measurement.FindLatest(earlier.Measurements)
-	return err != nil || slices.ContainsFunc(b.Measurements, func(record measurement.Record) bool { return record.Extends(latest) })
+	return !slices.ContainsFunc(earlier.Measurements, func(saved measurement.Record) bool {
+		isDisplaced := len(b.Measurements) >= measurement.MaxYearCount && saved.StartUnix < b.Measurements[0].StartUnix
+		return saved.HasResults() && !isDisplaced && !slices.ContainsFunc(b.Measurements, func(record measurement.Record) bool { return record.Extends(&saved) })
+	})
 }

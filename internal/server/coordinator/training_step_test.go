@@ -153,3 +153,13 @@ func TestAnotherRecipePausesCompleteTrainingAndARestoreCompletesItAgain(t *testi
 	f.publishChanges()
 	f.expectBlockingReason("")
 }
+
+func TestRestoreOfAnEarlierStepPausesCompleteTraining(t *testing.T) {
+	t.Parallel()
+	f, _ := newTrainedFixture(t)
+	f.publishChanges(control.TaskChange{Task: f.signRecipe(2, setTwoSteps)})
+	incomplete := f.trainModels(2)
+	f.trainModels(3)
+	f.publishChanges(control.TaskChange{Task: f.signRecipe(3, setTwoSteps), Backup: incomplete})
+	f.expectBlockingReason("training is paused")
+}
