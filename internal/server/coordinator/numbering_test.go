@@ -268,3 +268,11 @@ func TestNoRoundOpensWhileTwoClocksDisagree(t *testing.T) {
 	f.observed.clock = newClockOfPeers(3, -2*time.Hour, 0)
 	f.runAfter(0, checkInWait)
 }
+
+func TestOutageLastsUntilTheLaterOfTwoClocks(t *testing.T) {
+	state, p := newPhaseState(protocol.PhaseUpload), new(planner)
+	p.chooseTransition(state, &observations{now: time.Unix(0, state.round.openingUnixNano).Add(time.Minute), clock: newClockOfPeers(3, -5*time.Minute)})
+	if p.clock.HoldTime < time.Minute/4 {
+		t.Errorf("the uploads are held for %v, expected the hold of a minute's outage", p.clock.HoldTime)
+	}
+}
