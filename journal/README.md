@@ -106,6 +106,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | Decision | Choice | Deciding figure or reason |
 |---|---|---|
 | [Timing](meter-timing.md) | A worker process that is stopped outside fixed windows | Timing had identified solar homes in 6 of 8 tries |
+| [A learner's priority](learner-priority.md) | The lowest one, only in the last second of its window | 256 late processes had delayed the next request by up to 682 ms |
 | [CPU time](meter-cpu.md) | Batched signatures, and openings by Lagrange polynomials | 18.0 ms per simulated meter instead of 21.1 |
 | [Kernel throughput](kernel-throughput.md) | Many small changes that alter no byte; no shorter code without an outside review | 22% less CPU time per meter with AVX-512, and about 7% with AVX2 |
 | [Allocations](meter-allocations.md) | Pools for the large buffers, and no further computation before the key | About 6% less CPU time per meter, against a goal of 20% |
