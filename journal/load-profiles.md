@@ -29,6 +29,8 @@ which the prototype's figures leave out. Its Swiss error of 6.3% is not comparab
 One change from the prototype: a regressor that is constant in the measured year, such as cooling degrees in a cool summer, is divided by 0.01 in the
 orthonormalization. A later heat wave would multiply its noise by up to 100. Regressors are therefore clamped to their measured range plus half of it.
 
+The ridge fit has since changed for [homes with short histories](profiles-of-short-histories.md).
+
 ## How to run it
 
 | Option | Outcome |

@@ -19,7 +19,7 @@ const (
 	// Training is the kind of round in which the servers take one Adam step against each slot's mean gradient.
 	Training = Kind(recipe.Training)
 	// Measurement is the kind of round in which they only record each slot's mean. It occurs only under a policy with
-	// profile_years. A learner that does not implement it must return an error.
+	// profile_years. The meter's built-in learner computes those uploads, so a program never receives this kind.
 	Measurement Kind = "measurement"
 )
 

@@ -30,9 +30,13 @@ func NewProfiles(backup *control.Backup) (p Profiles, err error) {
 
 // DescribeSource says what the profiles were measured on.
 func (p Profiles) DescribeSource() string {
-	return fmt.Sprintf("The measurement of %s covers %s to %s. It has %d uploads (rounds: %d), %.0f%% of them in released groups, and is scaled to %d homes.",
+	var coverage string
+	if dayCount, isPartial := p.CountMeasuredDays(); isPartial {
+		coverage = fmt.Sprintf(" In at least one group, most homes have readings on only %d of those days, so other seasons have no forecast.", dayCount)
+	}
+	return fmt.Sprintf("The measurement of %s covers %s to %s. It has %d uploads (rounds: %d), %.0f%% of them in released groups, and is scaled to %d homes.%s",
 		p.Record.GetStartTime().Format(time.DateOnly), p.GetFirstDay(), p.LastDay, p.Record.CountReceipts(), len(p.Record.Rounds),
-		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount)
+		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount, coverage)
 }
 
 // ListWarnings returns what a reader of the profiles must know.

@@ -48,7 +48,7 @@ func (e *Estimate) DescribeGroups() (descriptions []Description) {
 		d.NoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], days)
 		d.DailyKWh, d.Sunday = d.Shape.ComputeSum(), e.basis.computeResponse(profile, days, changeToSunday)
 		if e.basis.hasWeather {
-			quarter := (len(days) + 3) / 4
+			quarter := max(len(days)/4, 1)
 			coldDays, warmDays := days[:quarter], days[len(days)-quarter:]
 			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, coldDays), e.basis.computeMeanLoad(profile, warmDays)
 			d.ColdNoiseSD, d.WarmNoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], coldDays), e.computeMeanNoiseSD(&e.groups[slotIndex], warmDays)
@@ -135,4 +135,13 @@ func changeToSunday(day *conditions) float64 {
 	}
 	day.weekday = time.Sunday
 	return 1
+}
+
+// CountMeasuredDays returns the fewest measured days of any released group, and whether they are only a part of the period.
+func (e *Estimate) CountMeasuredDays() (dayCount int, isPartial bool) {
+	dayCount = len(e.basis.days)
+	for slotIndex := range e.listReleasedGroups {
+		dayCount = min(dayCount, len(e.basis.listMeasuredDays(&e.groups[slotIndex].gaps)))
+	}
+	return dayCount, dayCount < len(e.basis.days)
 }

@@ -45,18 +45,31 @@ func listSteps(rounds []control.RoundSummary) (steps []string) {
 	return steps
 }
 
-func newPlotChart(plot control.Plot) *chart.Chart {
+// newPlotChart draws plot on the scale of all plots.
+func newPlotChart(plot control.Plot, plots []control.Plot) *chart.Chart {
 	var columns []string
+	for _, line := range plot.Lines {
+		for len(columns) < len(line.Values) {
+			columns = append(columns, strconv.Itoa(len(columns)))
+		}
+	}
+	c := newColumnChart(plot.Title, plot.AxisLabel, columns, listPlotLines(plot))
+	for _, other := range plots {
+		c.ScaleLines = append(c.ScaleLines, listPlotLines(other)...)
+	}
+	return c
+}
+
+func listPlotLines(plot control.Plot) []chart.Line {
 	lines := make([]chart.Line, len(plot.Lines))
 	for index, line := range plot.Lines {
 		lines[index] = chart.Line{Label: line.Label, ColorIndex: line.SlotIndex, HasMarkers: true}
 		for column, value := range line.Values {
-			if addPoint(&lines[index], column, float64(value)); column == len(columns) {
-				columns = append(columns, strconv.Itoa(column))
-			}
+			addPoint(&lines[index], column, float64(value))
+			lines[index].Ranges = append(lines[index].Ranges, chart.Range{X: float64(column), Low: float64(value - line.Margin), High: float64(value + line.Margin)})
 		}
 	}
-	return newColumnChart(plot.Title, plot.AxisLabel, columns, lines)
+	return lines
 }
 
 // addPoint leaves a gap if line has no point in the previous column.

@@ -14,7 +14,7 @@ const DefaultConnectionFlags = "--cluster cluster"
 const defaultAuthorityDirectory = "authority"
 
 var (
-	operatorCommandPattern  = regexp.MustCompile("`blindcohort (operator [^`]+|status)")
+	operatorCommandPattern  = regexp.MustCompile("`blindcohort (operator [^`]+|status|groups)")
 	authorityCommandPattern = regexp.MustCompile("`blindcohort authority [^`]+")
 	shellWordPattern        = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
 )

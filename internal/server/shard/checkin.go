@@ -52,6 +52,9 @@ func (s *Service) serveCheckIn(ctx context.Context, call *httpapi.Call) error {
 	if err := s.checkReceiptKey(current); err != nil {
 		return err
 	}
+	if version := call.GetMeasurementVersion(); version < current.measurementVersion {
+		return protocol.Errorf(protocol.Closed, "round %v has a measurement of version %d, and the meter knows only version %d: upgrade it", round, current.measurementVersion, version)
+	}
 	err = call.SignalDuring(protocol.QueueSignalInterval, func() error {
 		err := s.checkInBatcher.addItem(round, pending, maxCheckInBatchSize, maxCheckInBatchDelay, func(batch []*pendingCheckIn) {
 			_ = call.Compute(func() error { verifyCheckIns(current.round, batch); return nil })

@@ -81,6 +81,8 @@ type roundParameters struct {
 	certificateDigest wire.Digest     // from the upload phase on
 	parameters        *lattice.Parameters
 	key               protocol.RoundKey // without its confirmations
+	// measurementVersion is [protocol.Bundle.GetMeasurementVersion].
+	measurementVersion int
 }
 
 func newState(index int, authority identity.PublicKey) *State {
@@ -98,6 +100,9 @@ func deriveRoundParameters(directive *control.Directive, authority identity.Publ
 	task := new(policy.Task)
 	if err := wire.Unmarshal(directive.Task, task); err != nil {
 		return derived, err
+	}
+	if bundle := new(protocol.Bundle); wire.Unmarshal(directive.Bundle, bundle) == nil {
+		derived.measurementVersion = bundle.GetMeasurementVersion()
 	}
 	if derived.round, err = protocol.NewRound(announcement.Round, task, authority); err != nil || announcement.Phase < protocol.PhaseUpload {
 		return derived, err

@@ -20,6 +20,7 @@ import (
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/meter"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/tests/clustertest"
@@ -96,7 +97,7 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 		t.Skip("runs two rounds")
 	}
 	t.Parallel()
-	s := newOperatorShell(t, clustertest.Options{MeterCount: 2 * measuredRosterSize, EditRequest: func(request *policy.Request) {
+	s := newOperatorShell(t, clustertest.Options{MeterCount: 2*measuredRosterSize + 1, EditRequest: func(request *policy.Request) {
 		request.MinRosterSize, request.MaxParticipations, request.ProfileYears, request.FleetSize = measuredRosterSize, 2, 1, 2*measuredRosterSize
 	}})
 	ctx := s.NewContext()
@@ -109,6 +110,12 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 			learners[h.Config.Learner] = &sharedLearner{Learner: profiles.NewLearner(home, h.Config.Learner)}
 		}
 		h.Config.Learner, h.Config.TrainingTime = learners[h.Config.Learner], 5*time.Second
+	}
+	// The last meter checks in like one of an earlier release.
+	earlier := s.Homes[2*measuredRosterSize]
+	earlier.Config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+		request.MeasurementVersion = 0
+		return send(ctx, request)
 	}
 	weatherPath := s.writeFile(formatHourlyFile("temperature_c", 60, 4))
 	s.expectSuccess("operator weather " + weatherPath)
@@ -128,6 +135,9 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 	s.expectTexts("operator measure", output, []string{"released 1 of 2 slots, from 400 uploads", "800 uploads (rounds: 2)"})
 	if result := s.Homes[0].Result; result.Outcome != meter.OutcomeAlreadyMeasured {
 		t.Errorf("a home of the first round has the outcome %s in the second", result.Outcome)
+	}
+	if earlier.Result.Outcome != meter.OutcomeMissed {
+		t.Errorf("a meter that knows only the first format has the outcome %s, expected it to stay out", earlier.Result.Outcome)
 	}
 	s.expectSuccess("operator measure --day-count 60", "800 uploads (rounds: 2)")
 	s.expectSuccess("status", "paused", "0 of 8 training steps", "with 800 uploads", "measurement")

@@ -1,0 +1,44 @@
+# Load profiles of homes with short histories
+
+## Problem
+
+The ridge fit pulled a home's days without readings toward its group's profile, which is zero in the first round. With 90 days of readings, `groups` gave 47% of the true load,
+and nothing in a record said how many days the homes had. A home uploads once a year, so the first upload has to be right.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Homes with a short history abstain | Not built. A fleet in its first year would spend its upload on nothing |
+| A second block of coefficients for short histories | Not built. About 590 values do not fit the smallest model's upload |
+| Upload the regression's right side, and divide by the coverage | Not built. The noise on the coverage would multiply the whole load |
+| Keep the home's own level, and upload one coverage figure | Not built. It cannot say which season is missing, and leaves the responses too small |
+| **Keep the home's own level, and upload its gaps in 13 segments** | The estimate inverts the homes' shrinkage where at least half have readings, and refuses other seasons |
+
+A gap takes its norm from the coefficients, at most 0.29 of their 0.9, so a complete home pays nothing and the upload's norm, noise and charge are unchanged.
+An error bar for an unmeasured season was rejected: summer readings do not bound a heat pump's winter.
+
+## The penalties
+
+The table has one round without noise, for 120 synthetic homes per group and six starting seasons. Cells are the worst error in percent. *Linear* is the worst day of a home whose load is exactly linear in
+the heating degrees, with 90 days, in eight seasons. The others compare with the forecast from complete histories: the first 10 days if all homes have 90 days, and the worst month if a quarter has 60.
+
+| Heating, sunshine, other responses, harmonics | Linear | 90 days: heat pump | solar | A quarter: heat pump | solar | storage heater |
+|---|---|---|---|---|---|---|
+| 0.01, 0.01, 0.01, 0 | | 13.5 | 24.5 | 4.8 | 9.3 | 6.3 |
+| 0.01, 0.01, 0.01, 3 | 39.5 | 5.0 | 11.4 | 4.2 | 4.1 | 3.0 |
+| 0.001, 0.001, 0.001, 3 | 17.2 | 2.7 | 9.4 | 8.3 | 7.5 | 3.4 |
+| 0.001, 0.001, 0.1, 3 | 8.7 | 3.7 | 9.8 | 5.1 | 12.8 | 3.7 |
+| **0.0005, 0.005, 0.01, 3** | 4.3 | 2.9 | 10.7 | 8.3 | 11.9 | 3.2 |
+
+Standard homes stay within 2.4% in the last four rows. No row is best in both cases: a fleet of short histories needs the slopes that each home has seen, while in a mixed fleet those slopes are extrapolated to seasons
+in which the load is not linear. The first guess, that clipping caused the mixed fleets' error, was wrong: a clip norm seven times as large left it unchanged. The chosen row favors the first year of a deployment, because a mature
+fleet has far fewer than a quarter of such homes. Its cost there is up to 5.6% on the measured days of storage heaters, probably from clipping.
+
+In a fleet of all kinds, the mean of the measured days is within 1.1% of the truth, and four weeks are within 4.6% of the forecast from complete histories. The error grows with the distance from
+the measured season, for solar roofs to 13% after 11 to 14 days, so forecasts end after 7.
+
+## Cost
+
+With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.
+An upload has 306 values instead of 293, within the same ciphertext.
