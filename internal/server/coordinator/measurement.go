@@ -111,8 +111,12 @@ func (s *State) abandonImpossibleMeasurement() *finishRound {
 	return nil
 }
 
+// measuredRosterReason starts the reason of a round whose online meters seem to have uploaded already.
+const measuredRosterReason = "most online homes have uploaded"
+
 // explainSmallMeasurementRoster returns the reason of a measurement round that lacks a roster. It starts with
-// [control.ExhaustedMeasurementReason] only if enough meters were online, so that no outage ends the measurement.
+// [control.ExhaustedMeasurementReason] only if the uploads explain the absent meters. onlineCount includes meters that went offline after
+// fetching the bundle, so the previous round must have shown the same.
 func (s *State) explainSmallMeasurementRoster(rosterSize, onlineCount int) string {
 	record, minSize := s.measurement.getLast(), s.task.Policy.MinRosterSize
 	uploadCount, usualOnlineCount := record.CountReceipts()+record.Progress.LostReceiptCount, onlineCount
@@ -122,10 +126,13 @@ func (s *State) explainSmallMeasurementRoster(rosterSize, onlineCount int) strin
 	counts := fmt.Sprintf("%d meters checked in, %d were online, and a round needs %d", rosterSize, max(onlineCount, rosterSize), minSize)
 	const remedy = "; `blindcohort operator pause` stops the measurement"
 	switch {
-	case onlineCount >= minSize && uploadCount == 0:
-		return counts + "; the others have uploaded a load profile in the last 330 days, run an earlier release or have slow links, as `blindcohort meter status` shows" + remedy
+	case onlineCount-uploadCount >= minSize:
+		return counts + "; the others went offline, have slow links, run an earlier release or have uploaded in another measurement, as `blindcohort meter status` shows" + remedy
 	case onlineCount >= minSize && int64(rosterSize)*int64(usualOnlineCount) < int64(minSize)*int64(onlineCount):
-		return fmt.Sprintf("%s, because %d homes have uploaded and too few others take part: %s", control.ExhaustedMeasurementReason, uploadCount, counts)
+		if strings.HasPrefix(s.getLastSummary().Reason, measuredRosterReason) {
+			return fmt.Sprintf("%s, because %d homes have uploaded and too few others take part: %s", control.ExhaustedMeasurementReason, uploadCount, counts)
+		}
+		return fmt.Sprintf("%s, which the next round must confirm: %s%s", measuredRosterReason, counts, remedy)
 	}
 	return counts + "; meters are offline" + remedy
 }

@@ -128,26 +128,34 @@ func TestMeasurementLeavesTrainingUnchanged(t *testing.T) {
 
 func TestOnlyOnlineMetersThatStayOutEndTheMeasurement(t *testing.T) {
 	t.Parallel()
-	f := newMeasurableFixture(t)
-	minSize := f.service.getState().task.Policy.MinRosterSize
-	requireNoError(f.startMeasurementAt(time.Now(), 4))
-	if reason := f.abandonForSmallRoster(0, minSize); !f.getStatus().IsMeasuring() || f.service.getState().failureCount != 1 || !strings.Contains(reason, "operator pause") {
-		t.Errorf("a first round without enough meters should fail, be repeated and name the way out; its reason is %q", reason)
-	}
-	f.runMeasurementRound()
-	if reason := f.service.getState().explainSmallMeasurementRoster(minSize-1, minSize); minSize >= measuredReceiptCount || !strings.Contains(reason, "meters are offline") {
-		t.Errorf("the reason of a roster of %d is %q, expected an outage, because fewer meters are online than in the first round", minSize-1, reason)
-	}
-	if f.abandonForSmallRoster(0, 0); !f.getStatus().IsMeasuring() {
-		t.Error("an outage of the meters has ended the measurement")
-	}
-	f.openNextRound()
-	requireNoError(f.applyCommand(&closeCheckIn{inRound{f.service.getState().bundle.Version}, 1}))
-	if requireNoError(f.applyCommand(f.service.getState().newFinish(control.Refused, "a shard has lost state"))); !f.getStatus().IsMeasuring() {
-		t.Error("a shard's loss in the roster phase has ended the measurement")
-	}
-	if f.abandonForSmallRoster(minSize-1, 2*measuredReceiptCount); f.getStatus().IsMeasuring() || f.service.getState().failureCount != 2 {
-		t.Error("a later round in which the online meters stay out should complete the measurement, and be no failure")
+	const lostState, usualCount = -1, measuredReceiptCount
+	minSize := newMeasurableFixture(t).service.getState().task.Policy.MinRosterSize
+	for name, test := range map[string]struct {
+		rounds     [][2]int // the roster and the online meters of each round after the first
+		isComplete bool
+	}{
+		"an outage":                          {[][2]int{{0, 0}, {0, 0}}, false},
+		"an outage after the bundle's fetch": {[][2]int{{0, usualCount}, {0, 0}}, false},
+		"a partial outage":                   {[][2]int{{minSize - 1, minSize}, {minSize - 1, minSize}}, false},
+		"more absent meters than uploads":    {[][2]int{{0, usualCount + minSize}, {0, usualCount + minSize}}, false},
+		"a shard's loss":                     {[][2]int{{0, usualCount}, {lostState}}, false},
+		"the same homes online":              {[][2]int{{0, usualCount}, {1, usualCount}}, true},
+	} {
+		f := newMeasurableFixture(t)
+		requireNoError(f.startMeasurementAt(time.Now(), 4))
+		f.runMeasurementRound()
+		for _, counts := range test.rounds {
+			if counts[0] == lostState {
+				f.openNextRound()
+				requireNoError(f.applyCommand(&closeCheckIn{inRound{f.service.getState().bundle.Version}, 1}))
+				requireNoError(f.applyCommand(f.service.getState().newFinish(control.Refused, "a shard has lost state")))
+			} else if reason := f.abandonForSmallRoster(counts[0], counts[1]); f.getStatus().IsMeasuring() && !strings.Contains(reason, "operator pause") {
+				t.Errorf("%s: the reason %q does not say how to stop the measurement", name, reason)
+			}
+		}
+		if state := f.service.getState(); state.measurement.isActive() == test.isComplete || (state.failureCount < 2) != test.isComplete {
+			t.Errorf("%s: isActive is %v after %d failures, expected isComplete %v", name, state.measurement.isActive(), state.failureCount, test.isComplete)
+		}
 	}
 }
 
