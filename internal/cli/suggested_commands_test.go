@@ -139,6 +139,8 @@ func TestEverySuggestedCommandRunsInBothLayouts(t *testing.T) {
 					continue
 				case command == "operator measure": // it waits for meters, so TestLoadProfilesReachTheOperator runs it
 					continue
+				case command == "operator abandon": // it needs an open round, so TestOperatorControlsRounds runs it
+					continue
 				case strings.Contains(command, "WEATHER_FILE"):
 					s.requireNoError(os.WriteFile("weather.csv", []byte("date,temperature_c\n2025-01-01,4\n"), 0o600))
 				case strings.Contains(command, "--restore"):
