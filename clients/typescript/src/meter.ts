@@ -93,7 +93,10 @@ export class Meter {
       !credential.eligible,
       `credential of meter ${credential.meterId} is eligible for committees, expected not eligible`,
     );
-    this.api = new Api(options.addresses, options);
+    this.api = new Api(options.addresses, {
+      ...options,
+      isCharged: () => storage.state.pendingUpload !== null,
+    });
     this.storage = storage;
     this.identity = { keys, credential };
   }

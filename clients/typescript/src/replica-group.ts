@@ -11,6 +11,13 @@ const MAX_TIMEOUT_MS = 60_000;
 const MAX_OUTAGE_MS = 30_000;
 /** How long a replica may queue or defer a request that is not held. It doubles with each move to the next one. */
 const INITIAL_QUEUE_TIMEOUT_MS = 30_000;
+/** A charged meter reaches a serving replica within this time: one silence or return delay, two connection attempts and three backoffs. */
+export const MAX_RETRY_GAP_MS = 20_000;
+const MAX_CHARGED_SILENCE_MS = MAX_RETRY_GAP_MS / 2;
+const MAX_CHARGED_CONNECT_MS = MAX_RETRY_GAP_MS / 8;
+const MAX_CHARGED_BACKOFF_MS = Math.floor(MAX_RETRY_GAP_MS / 12);
+/** After this many short connection attempts, the next may take MAX_CHARGED_SILENCE_MS, which suits a long round trip. */
+const MAX_SHORT_CONNECT_COUNT = 3;
 
 /** The shard has not served for MAX_OUTAGE_MS, and the group has switched to its fallback addresses. */
 export class UnreachableError extends Error {}
@@ -20,6 +27,8 @@ export interface Environment {
   /** Ends retries and waits. */
   signal: AbortSignal;
   log: (message: string) => void;
+  /** Whether the meter has spent privacy budget on an upload that has no outcome yet. */
+  isCharged?: () => boolean;
 }
 
 /** Sends a request to the current replica. */
@@ -68,16 +77,22 @@ export class ReplicaGroup {
     let queueTimeoutMs = INITIAL_QUEUE_TIMEOUT_MS;
     let deferralStartMs = Infinity;
     let hasFollowed = false;
+    let shortConnectCount = 0;
     for (let failureCount = 1; ; failureCount++) {
       const address = this.addresses[this.replicaIndex % this.addresses.length];
+      const isCharged = this.environment.isCharged?.() ?? false;
+      const isShortConnect = shortConnectCount < MAX_SHORT_CONNECT_COUNT;
+      const connectTimeoutMs = isShortConnect ? MAX_CHARGED_CONNECT_MS : MAX_CHARGED_SILENCE_MS;
       let requestQueueTimeoutMs = Infinity;
       try {
         return await sendRequests(async (request) => {
           requestQueueTimeoutMs = request.waitMs || this.addresses.length === 1 ? Infinity : queueTimeoutMs;
+          // Node.js cannot see acknowledgments, so a ciphertext on a slow link may need the doubled timeout.
+          const isLimited = isCharged && request.method !== "PUT";
           const response = await transport(
             address,
-            { ...request, queueTimeoutMs: requestQueueTimeoutMs },
-            timeoutMs,
+            { ...request, queueTimeoutMs: requestQueueTimeoutMs, ...(isCharged && { connectTimeoutMs }) },
+            isLimited ? Math.min(timeoutMs, MAX_CHARGED_SILENCE_MS) : timeoutMs,
           );
           outageStartMs = Infinity;
           return response;
@@ -109,8 +124,11 @@ export class ReplicaGroup {
           hasFollowed = true;
         } else if (!keepsReplica) this.replicaIndex++;
         if (failure.kind === "timeout") timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
-        const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), MAX_BACKOFF_MS);
-        await sleep(failure.retryAfterMs + randomInt(backoffMs / 2, backoffMs), undefined, { signal });
+        shortConnectCount = failure.kind === "unanswered" && isShortConnect ? shortConnectCount + 1 : 0;
+        const maxBackoffMs = isCharged ? MAX_CHARGED_BACKOFF_MS : MAX_BACKOFF_MS;
+        const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), maxBackoffMs);
+        const retryAfterMs = Math.min(failure.retryAfterMs, isCharged ? MAX_CHARGED_SILENCE_MS : Infinity);
+        await sleep(retryAfterMs + randomInt(backoffMs / 2, backoffMs), undefined, { signal });
       }
     }
   }

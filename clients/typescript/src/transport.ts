@@ -19,6 +19,8 @@ export interface Request {
   waitMs?: number;
   /** How long the server may queue the request. Default: without a limit. */
   queueTimeoutMs?: number;
+  /** How long the TCP handshake may take. Default: the inactivity timeout. */
+  connectTimeoutMs?: number;
   /** The encoded receipt that a poll presents. */
   receipt?: Buffer;
   /** Marks a request of an upload that has reached step 5 before, so that it does not queue again. */
@@ -49,7 +51,7 @@ export class FinalStatusError extends Error {
 export class RetryableError extends Error {
   constructor(
     message: string,
-    readonly kind: "unavailable" | "timeout" | "broken" | "overloaded" | "queued",
+    readonly kind: "unavailable" | "unanswered" | "timeout" | "broken" | "overloaded" | "queued",
     readonly retryAfterMs = 0,
     /** The `Next-Replica` header, which may name an address that the meter must not dial. */
     readonly nextAddress = "",
@@ -109,6 +111,7 @@ export function createHttpsTransport(
       storedBundle,
       onAnnouncement,
       isResend,
+      connectTimeoutMs,
       waitMs = 0,
       queueTimeoutMs = Infinity,
       maxResponseSize = 64 << 10,
@@ -154,11 +157,20 @@ export function createHttpsTransport(
           isConnected = true;
           outgoing.end(body);
         };
+        if (connectTimeoutMs !== undefined && socket.connecting) {
+          const timer = setTimeout(() => {
+            if (socket.connecting) abortRequest(`no connection within ${connectTimeoutMs} ms`, "unanswered");
+          }, connectTimeoutMs);
+          outgoing.once("close", () => {
+            clearTimeout(timer);
+          });
+        }
         if (outgoing.reusedSocket) sendIfTrusted();
         else socket.once("secureConnect", sendIfTrusted);
       });
       outgoing.on("error", handleError);
       outgoing.on("timeout", () => {
+        if (connectTimeoutMs !== undefined && outgoing.socket?.connecting) return; // its own timer applies
         abortRequest(`inactive for ${timeout} ms`, "timeout");
       });
       limitQueueTime(outgoing, queueTimeoutMs, () => {

@@ -89,3 +89,26 @@ test("the queue timeout starts at the first status 102, and grows by the time un
   outgoing.destroy();
   assert.deepEqual(timeoutTimes, [75_000]);
 });
+
+test("a charged meter limits its timeouts, and every fourth connection attempt is long", async () => {
+  const kinds = ["timeout", "timeout", "unanswered", "unanswered", "unanswered", "unanswered"] as const;
+  const attempts: [Request["connectTimeoutMs"], number][] = [];
+  const group = new ReplicaGroup(["a.invalid:1", "b.invalid:1", "c.invalid:1"], {
+    transport: (_, { connectTimeoutMs }, timeoutMs) =>
+      attempts.push([connectTimeoutMs, timeoutMs]) > kinds.length
+        ? Promise.resolve(Buffer.alloc(0))
+        : Promise.reject(new RetryableError("silent", kinds[attempts.length - 1])),
+    signal: AbortSignal.timeout(60_000),
+    log: () => undefined,
+    isCharged: () => true,
+  });
+  await group.retryRequests((send) => send({ method: "POST", path: "/" }));
+  assert.deepEqual(
+    attempts.map(([connectTimeoutMs]) => connectTimeoutMs),
+    [2500, 2500, 2500, 2500, 2500, 10_000, 2500],
+  );
+  assert.deepEqual(
+    attempts.map(([, timeoutMs]) => timeoutMs),
+    [4000, 8000, 10_000, 10_000, 10_000, 10_000, 10_000],
+  );
+});
