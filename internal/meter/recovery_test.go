@@ -2,15 +2,19 @@ package meter_test
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/learning/recipe"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
+	"blindcohort/internal/tests/releasedtest"
 )
 
 // startSlowLinkFixture slows the link after the first task. Only the second, which has a long revocation list, is large enough for a measurement of the link.
@@ -39,6 +43,51 @@ func TestSlowDownloadExcludesMeterFromOneRound(t *testing.T) {
 		f.roundIndex++
 		f.checkStartTime(2, time.Minute)
 	})
+}
+
+// A round without a result leaves the bundle's content unchanged.
+func TestRetryOfARoundHasTheSameVerdictOnTheLink(t *testing.T) {
+	model := recipe.Model{Name: "forecaster-32x72", WeightCount: 4064, Parameters: `{"hidden_count":32,"context_count":72,"local_rate":0.1}`}
+	training, err := recipe.New(model, 8, 50) // for a bundle of over 16 KiB
+	releasedtest.Check(t, err)
+	planned, err := policy.Plan(policy.Request{
+		MinRosterSize: 6000, MaxRosterSize: 12_000, EligibleFraction: 1, Recipe: training, ReceiptKey: identity.PublicKey{1}, Sequence: 1, MaxParticipations: 8,
+	})
+	releasedtest.Check(t, err)
+	for isLinkSlow, expected := range map[bool]struct{ checkInCount, reuseCount int }{true: {0, 0}, false: {3, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				isSlow     atomic.Bool
+				reuseCount atomic.Int64
+			)
+			isSlow.Store(isLinkSlow)
+			f := startIdleFixture(t, idleOptions{
+				isSlow: &isSlow,
+				editPolicy: func(p *policy.Policy) {
+					edited := planned
+					edited.ReceiptKey, edited.SigningUnixNano, edited.MaxRound = p.ReceiptKey, p.SigningUnixNano, p.MaxRound
+					*p = edited
+				},
+				onRequest: func(request *http.Request) {
+					if strings.Contains(request.URL.Path, "/bundle/unchanged/") {
+						reuseCount.Add(1)
+					}
+				},
+			})
+			f.uploadTime = 10 * time.Second
+			checkInCount := 0
+			for range 3 {
+				f.publishPhase(1, protocol.PhaseCheckIn)
+				if time.Sleep(policy.MaxClockOffset); len(f.checkedIn) > 0 {
+					<-f.checkedIn
+					checkInCount++
+				}
+			}
+			if checkInCount != expected.checkInCount || int(reuseCount.Load()) != expected.reuseCount {
+				t.Errorf("with isLinkSlow %v, the meter has checked in %d times and reused its bundle %d times, expected %+v", isLinkSlow, checkInCount, reuseCount.Load(), expected)
+			}
+		})
+	}
 }
 
 func TestRateOfAnIdleDownloadCountsForTheNextRound(t *testing.T) {
