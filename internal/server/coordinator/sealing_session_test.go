@@ -139,6 +139,7 @@ func TestAbsentMetersReturnBeforeTheSeal(t *testing.T) {
 		"2.5% for 1.5 s and dropouts": {meterCount: 25, duration: 1500 * time.Millisecond, dropoutCount: 29, hasEvidence: true},
 		"4% for 12 s":                 {meterCount: 40, duration: 12 * time.Second, hasEvidence: true},
 		"4% for 12 s and dropouts":    {meterCount: 40, duration: 12 * time.Second, dropoutCount: 29, hasEvidence: true},
+		"1% for 12 s":                 {meterCount: 10, duration: 12 * time.Second, hasEvidence: true},
 		"25% for 100 s":               {meterCount: 250, duration: 100 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
