@@ -1,5 +1,7 @@
 # Closing phases on each meter's own evidence
 
+The uploads have since been [sealed on the roster](sealing-on-the-roster.md).
+
 ## Problem
 
 The [earlier rules](closing-rules.md) knew how many meters were missing, but not since when. Every wait therefore began at the fleet's last arrival. Once

@@ -112,7 +112,7 @@ resumes training or clears a halt.`,
 		{"check-in-minimum", "check-in stays open at least this long", &schedule.CheckInMinimum},
 		{"check-in-window", "check-in stays open at most this long, once it has the minimum roster", &schedule.CheckInWindow},
 		{"upload-window", "meters upload only if they can finish in this time; after it, slow uploads no longer hold the phase open", &schedule.UploadWindow},
-		{"stall-timeout", "a phase that has enough meters closes after this long with almost no arrivals; a roster of thousands may need only a part of it", &schedule.StallTimeout},
+		{"stall-timeout", "a phase that has enough meters closes after this long with almost no arrivals, or later if many meters are missing", &schedule.StallTimeout},
 		{"round-timeout", "an unfinished round is then abandoned", &schedule.RoundTimeout},
 	}
 	for _, field := range fields {
