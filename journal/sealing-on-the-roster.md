@@ -50,9 +50,9 @@ These are single runs with 4,000 meters on six busy cores. Idle time is the simu
 |---|---|---|---|
 | Dropouts of 6% | 1.9 | 2.1 and 2.2 | 2.3 |
 | The same, silent | 4.6 | 10.6 | 22.5 |
-| Dropouts of 14% | 2.5 | 37.5 | FOURTEEN |
+| Dropouts of 14% | 2.5 | 37.5 | 38.1 |
 
-OTHERS
+`uneven.toml` with 2,400 and 3,000 meters had uploads of 44 and 41 s, and receipt fractions of 0.985 and 0.988. `field.toml` with 3,000 meters took 227 s, and left no eligible meter charged without a receipt.
 
 ## Cost and limits
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -161,6 +162,39 @@ func TestAbsenceWithinTheQuietPeriodLeavesUnderFivePercentMissing(t *testing.T) 
 			if lostCount := countLostMeters(t, absence{meterCount: meterCount, duration: duration, othersTime: othersTime}); lostCount >= fleetSize/20 {
 				t.Errorf("%d of %d meters that are away for %v lack a receipt, expected under 5%% of %d", lostCount, meterCount, duration, fleetSize)
 			}
+		}
+	}
+}
+
+// The meters are not charged, and every replica refuses connections during the outage.
+func TestHoldCoversTheBackoffOfALargeFleet(t *testing.T) {
+	for _, spread := range []time.Duration{0, 24 * time.Second, 83 * time.Second} {
+		for _, outage := range []time.Duration{2 * time.Second, 20 * time.Second, 90 * time.Second, 8 * time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				var (
+					clock  roundClock
+					meters sync.WaitGroup
+				)
+				clock.addOutage(outage, spread)
+				endTime := time.Now().Add(outage)
+				for range 50 {
+					meters.Go(func() {
+						ctx, cancel := context.WithCancel(t.Context())
+						defer cancel()
+						session := client.New(client.Options{Dial: func(context.Context, string) (net.Conn, error) {
+							if !time.Now().Before(endTime) {
+								cancel()
+							}
+							return nil, syscall.ECONNREFUSED
+						}}).NewSession([]string{"a", "b", "c"})
+						session.GetRetrySpread = func() (time.Duration, bool) { return spread, true }
+						_, _ = session.Send(ctx, client.Request{Route: protocol.RouteRoundKey, Arguments: []any{1}}) // ends with ctx
+					})
+				}
+				if meters.Wait(); time.Since(endTime) > clock.HoldTime {
+					t.Errorf("with a spread of %v, a meter returns %v after an outage of %v, expected within the hold of %v", spread, time.Since(endTime), outage, clock.HoldTime)
+				}
+			})
 		}
 	}
 }
