@@ -33,7 +33,7 @@ docs/meter.md. A backup holds no weather, so pass --weather if the operator publ
 		}
 		state := &backup.Optimizer
 		content, problems, err := home.ComputeForecast(&worker.Publication{Recipe: state.GetRecipe(), Bundle: protocol.Bundle{
-			Version: backup.Version, Step: uint32(state.CountTrainedSteps()) + 1, Models: state.EncodeModels(), PublicData: encodeWeather(series, home),
+			Version: backup.Version, Step: uint32(backup.CountUsedSteps()) + 1, Models: state.EncodeModels(), PublicData: encodeWeather(series, home),
 		}})
 		if err != nil {
 			return err

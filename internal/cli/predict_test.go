@@ -109,3 +109,14 @@ func TestExportInputsCountTheModelsHolidaysAsSundays(t *testing.T) {
 		}
 	}
 }
+
+func TestPredictCountsTheStepsThatReleasedNoSlot(t *testing.T) {
+	s := newHomeSession(t)
+	s.saveUntrainedBackup(2)
+	backup, err := operator.LoadBackup("models.backup")
+	s.requireNoError(err)
+	backup.Optimizer.Apply(1, []optimizer.Total{{Values: make([]int32, backup.Optimizer.GetRecipe().GetDimension()), Count: 300}}, optimizer.Mechanism{ClipNorm: 1})
+	backup.UntrainedStepCount = backup.Optimizer.GetRecipe().RoundCount - 1
+	s.requireNoError(operator.SaveBackup(s.Context(), "complete.backup", backup))
+	s.expectSuccess("predict --backup complete.backup --readings home.csv", ",trained")
+}
