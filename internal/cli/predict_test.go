@@ -115,8 +115,10 @@ func TestPredictCountsTheStepsThatReleasedNoSlot(t *testing.T) {
 	s.saveUntrainedBackup(2)
 	backup, err := operator.LoadBackup("models.backup")
 	s.requireNoError(err)
-	backup.Optimizer.Apply(1, []optimizer.Total{{Values: make([]int32, backup.Optimizer.GetRecipe().GetDimension()), Count: 300}}, optimizer.Mechanism{ClipNorm: 1})
+	backup.Optimizer.Apply(1, []optimizer.Total{{Values: slices.Repeat([]int32{100}, backup.Optimizer.GetRecipe().GetDimension()), Count: 300}}, optimizer.Mechanism{ClipNorm: 1})
 	backup.UntrainedStepCount = backup.Optimizer.GetRecipe().RoundCount - 1
 	s.requireNoError(operator.SaveBackup(s.Context(), "complete.backup", backup))
-	s.expectSuccess("predict --backup complete.backup --readings home.csv", ",trained")
+	if output, _, err := executeCommandLine("predict --backup complete.backup --readings home.csv"); err != nil || !strings.Contains(output, ",trained") {
+		t.Errorf("predict printed %.300q with error %v, expected the model state trained", output, err)
+	}
 }
