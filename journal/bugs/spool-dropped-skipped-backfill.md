@@ -6,7 +6,7 @@
 
 **Cause.** The reader shortened the history to limit its memory, and the worker still recorded the whole file as merged.
 
-**Fix.** The table is read in constant memory. A stream is read in overlapping windows of at most 120,000 rows or two segments, in which the reader drops no row. A segment is removed only after a window with it has been saved.
+**Fix.** The table is read in constant memory. A stream is read in overlapping windows of at most 120,000 rows or two segments, in which the reader drops no row. A segment can be removed only after a window with it has been saved.
 
 **Test.** `TestEveryAddedIntervalOfAYearCanBeCorrectedOrAddedLate` and `TestLongStreamReachesTheHistoryBeforeItLeavesTheSpool`.
 

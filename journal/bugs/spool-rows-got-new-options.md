@@ -10,4 +10,4 @@
 
 **Test.** `TestUnreadRowsOfOtherSettingsAreReadWithThoseAndCanBeAdopted`, `TestReleasedStreamIsNotReadWithNewOptions` and `TestStreamedRowsMatchTheModel`.
 
-**Cost.** After the correction of an option that read the rows wrongly, the owner must pipe them in again. The last two segments stay for that.
+**Cost.** After the correction of an option that read the rows wrongly, the owner must pipe them in again. The merged segments stay for that.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,12 @@ type Home struct {
 	VoidIndexes []int
 	// FaultyIndexes is the part of VoidIndexes whose cause is a faulty value, and not an absent row.
 	FaultyIndexes []int
+	// RowIndexes lists the hours that have a row.
+	RowIndexes []int
+	// LateIndexes lists the hours in which an interval's row follows that of a later hour, and which rows before the file's
+	// start could complete or change. LastLateLine is the last line with such a row.
+	LateIndexes  []int
+	LastLateLine int
 	// FirstCoveredIndex is the first hour that starts after every channel has had a row. Earlier hours may be missing
 	// only because the file was trimmed.
 	FirstCoveredIndex int
@@ -132,11 +139,20 @@ func newEmptyFile(location *time.Location) *File {
 func (f *File) newHome() *Home {
 	hourly := &f.homes[0]
 	firstHour := hourly.getFirstHour()
-	return &Home{
+	home := &Home{
 		Hourly: hourly, End: f.summary.End, Warnings: f.warnings, Incomplete: f.incomplete, DateOrder: f.dateOrder, Tail: f.tail,
-		VoidIndexes: listVoidIndexes(hourly, f.rowHours), FaultyIndexes: listVoidIndexes(hourly, f.faultyHours),
+		VoidIndexes: listVoidIndexes(hourly, f.coveredRowHours), FaultyIndexes: listVoidIndexes(hourly, f.faultyHours),
 		FirstCoveredIndex: int(f.firstCoveredHour) - firstHour, FirstReliableIndex: int(f.firstReliableHour) - firstHour,
 	}
+	for _, hour := range f.rowHours {
+		home.RowIndexes = append(home.RowIndexes, int(hour)-firstHour)
+	}
+	for _, hour := range slices.Sorted(maps.Keys(f.lateLines)) {
+		if index := int(hour) - firstHour; index < home.FirstReliableIndex || !hourly.hasValue(index) {
+			home.LateIndexes, home.LastLateLine = append(home.LateIndexes, index), max(home.LastLateLine, int(f.lateLines[hour]))
+		}
+	}
+	return home
 }
 
 // reserveHomeCapacity allocates a channel's expected capacity at once, because copying a large slice

@@ -36,10 +36,11 @@ type File struct {
 
 	hasSeveralOffsets bool
 	// The remaining fields are the source of those of [Home]. The hours are local, and count from 1970.
-	incomplete, dateOrder               string
-	rowHours, faultyHours               []int32
-	firstCoveredHour, firstReliableHour int32
-	tail                                Tail
+	incomplete, dateOrder                  string
+	rowHours, coveredRowHours, faultyHours []int32
+	lateLines                              map[int32]uint32
+	firstCoveredHour, firstReliableHour    int32
+	tail                                   Tail
 }
 
 // Summary describes a file's readings before they are resampled.

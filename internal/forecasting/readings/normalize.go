@@ -46,7 +46,9 @@ func (c *collector) buildFile() (*File, error) {
 		}
 		if c.isGrowing { // The file has one meter.
 			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
-			file.rowHours = c.listRowHours(m, file.firstCoveredHour)
+			file.rowHours, file.lateLines = c.listRowHours(m), c.findLateLines(m)
+			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
+			file.coveredRowHours = file.rowHours[uncoveredCount:]
 			file.tail.Rows = c.joinTail(m)
 		}
 		if err := addSegments(m); err != nil {
@@ -58,7 +60,7 @@ func (c *collector) buildFile() (*File, error) {
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
 		}
 		if c.isGrowing {
-			file.incomplete, file.faultyHours, file.dateOrder = c.describeFailedChannels(m), c.grid.selectFaultyHours(file.rowHours), c.dateOrder
+			file.incomplete, file.faultyHours, file.dateOrder = c.describeFailedChannels(m), c.grid.selectFaultyHours(file.coveredRowHours), c.dateOrder
 			file.firstCoveredHour = max(file.firstCoveredHour, file.firstReliableHour-1)
 			if !m.hasOptionalChannel() {
 				file.firstReliableHour = 0

@@ -193,21 +193,51 @@ func (m *meter) hasOptionalChannel() bool {
 	})
 }
 
-// listRowHours returns the local clock hours since 1970 in which m has a row, in ascending order from firstHour on.
-func (c *collector) listRowHours(m *meter, firstHour int32) (hours []int32) {
+// findRowHour returns the local clock hour since 1970 to which s belongs.
+func (c *collector) findRowHour(s *sample) int32 {
+	minute := s.minute + int32(s.offsetMinutes)
+	if c.Timestamps == IntervalEnd {
+		minute--
+	}
+	return minute / 60
+}
+
+// listRowHours returns the local clock hours since 1970 in which m has a row, in ascending order.
+func (c *collector) listRowHours(m *meter) (hours []int32) {
 	for _, ch := range m.channels {
 		for index := range ch.samples {
-			minute := ch.samples[index].minute + int32(ch.samples[index].offsetMinutes)
-			if c.Timestamps == IntervalEnd {
-				minute--
-			}
-			if minute/60 >= firstHour && (len(hours) == 0 || hours[len(hours)-1] != minute/60) {
-				hours = append(hours, minute/60)
+			if hour := c.findRowHour(&ch.samples[index]); len(hours) == 0 || hours[len(hours)-1] != hour {
+				hours = append(hours, hour)
 			}
 		}
 	}
 	slices.Sort(hours)
 	return slices.Compact(hours)
+}
+
+// findLateLines returns, by local clock hour since 1970, the last line of a window whose interval follows that of a later
+// hour in its channel. A register has none, because its steps need an unbroken series.
+func (c *collector) findLateLines(m *meter) map[int32]uint32 {
+	if !c.isWindow || c.Values == Cumulative {
+		return nil
+	}
+	lines := map[int32]uint32{}
+	for _, ch := range m.channels {
+		hour, firstLine, firstLaterLine := int32(0), uint32(math.MaxUint32), uint32(math.MaxUint32)
+		for _, s := range slices.Backward(ch.samples) {
+			if c.findRowHour(&s) != hour {
+				hour, firstLaterLine = c.findRowHour(&s), firstLine
+			}
+			if firstLine = min(firstLine, s.line); s.line > firstLaterLine {
+				lines[hour] = max(lines[hour], s.line)
+			}
+		}
+	}
+	return lines
+}
+
+func (h *Hourly) hasValue(index int) bool {
+	return index >= 0 && index < len(h.KWh) && !math.IsNaN(float64(h.KWh[index]))
 }
 
 // getFirstHour returns the local clock hour since 1970 of h.KWh[0].
@@ -220,7 +250,7 @@ func (h *Hourly) getFirstHour() int {
 func listVoidIndexes(series *Hourly, rowHours []int32) (indexes []int) {
 	firstHour := series.getFirstHour()
 	for _, hour := range rowHours {
-		if index := int(hour) - firstHour; index < 0 || index >= len(series.KWh) || math.IsNaN(float64(series.KWh[index])) {
+		if index := int(hour) - firstHour; !series.hasValue(index) {
 			indexes = append(indexes, index)
 		}
 	}

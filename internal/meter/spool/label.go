@@ -24,8 +24,9 @@ import (
 const (
 	labelSuffix   = ".json"
 	segmentSuffix = ".csv"
-	// retiredSuffix marks a segment of other settings whose rows the history has.
-	retiredSuffix  = ".previous"
+	// mergedSuffix marks a segment whose rows the history has. It stays while there is room, because a late row needs the
+	// other rows of its hour.
+	mergedSuffix   = ".merged"
 	sequenceLength = 10
 	labelVersion   = 1
 
@@ -127,8 +128,8 @@ func (l listing) listStems(suffixes ...string) (stems []string) {
 
 // findLogStem returns the stem of the newest label if no segment has it, and otherwise "".
 func (l listing) findLogStem() string {
-	stems := l.listStems(labelSuffix, segmentSuffix, retiredSuffix)
-	if last := len(stems) - 1; last >= 0 && !slices.Contains(l.listStems(segmentSuffix, retiredSuffix), stems[last]) {
+	stems := l.listStems(labelSuffix, segmentSuffix, mergedSuffix)
+	if last := len(stems) - 1; last >= 0 && !slices.Contains(l.listStems(segmentSuffix, mergedSuffix), stems[last]) {
 		return stems[last]
 	}
 	return ""
@@ -144,7 +145,7 @@ func (s *Spool) createLabel(settings Settings) (stem string, err error) {
 		return "", err
 	}
 	var sequence int64
-	for _, earlier := range names.listStems(labelSuffix, segmentSuffix, retiredSuffix) {
+	for _, earlier := range names.listStems(labelSuffix, segmentSuffix, mergedSuffix) {
 		sequence = max(sequence, parseSequence(earlier))
 	}
 	stem = fmt.Sprintf("%0*d-%s", sequenceLength, sequence+1, rand.Text()[:8])

@@ -3,6 +3,7 @@ package spool
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -94,7 +95,7 @@ func (s *Spool) appendRows(ctx context.Context, settings Settings, header, rows 
 			return err
 		}
 	}
-	if err := s.checkCapacity(); err != nil {
+	if err := s.reserveLog(); err != nil {
 		return err
 	}
 	if _, err := s.createLabel(settings); err != nil {
@@ -128,27 +129,63 @@ func (s *Spool) continueLog(log *openFile, rows []byte) error {
 	return s.writeFile(logName, append(content[:bytes.LastIndexByte(content, '\n')+1], rows...))
 }
 
-// checkCapacity fails if there is no room for a new log. The newest segment does not count, since the worker keeps it.
-func (s *Spool) checkCapacity() error {
-	names, err := s.listFiles()
-	if err != nil {
-		return err
-	}
-	if stems := names.listStems(segmentSuffix); len(stems) > 0 {
-		names = slices.DeleteFunc(names, func(name string) bool { return name == stems[len(stems)-1]+segmentSuffix })
-	}
-	var size int64
-	for _, name := range names {
-		file, err := s.openFile(name)
+// measureFiles returns the total size of the files of stems with suffix.
+func (s *Spool) measureFiles(stems []string, suffix string) (size int64, err error) {
+	for _, stem := range stems {
+		file, err := s.openFile(stem + suffix)
 		if err != nil {
-			return err
+			return 0, err
 		} else if file != nil {
 			size += file.Size()
 			file.closeFile()
 		}
 	}
-	if size > s.Capacity {
-		return fmt.Errorf("%w, so new rows are dropped; correct the options with which its rows cannot be read, or delete the files of %s", ErrFull, s.Directory)
+	return size, nil
+}
+
+// measureFreeSize returns the room that the rows which must stay leave. The newest segment does not count, since the worker
+// never marks it as merged. The error wraps [ErrFull] if there is no room for a new log.
+func (s *Spool) measureFreeSize(names listing) (int64, error) {
+	stems := names.listStems(segmentSuffix)
+	segmentSize, segmentErr := s.measureFiles(stems[:max(len(stems)-1, 0)], segmentSuffix)
+	tableSize, tableErr := s.measureFiles([]string{tableName}, "")
+	if err := errors.Join(segmentErr, tableErr); err != nil || segmentSize+tableSize <= s.Capacity {
+		return s.Capacity - segmentSize - tableSize, err
+	}
+	return 0, fmt.Errorf("%w, so new rows are dropped; correct the options with which its rows cannot be read, or delete the files of %s", ErrFull, s.Directory)
+}
+
+// reserveLog removes the oldest merged segments until there is room for a new log.
+func (s *Spool) reserveLog() error {
+	names, err := s.listFiles()
+	if err != nil {
+		return err
+	}
+	freeSize, err := s.measureFreeSize(names)
+	if err != nil {
+		return err
+	}
+	freeSize = min(freeSize, maxMergedSize)
+	for _, stem := range slices.Backward(names.listStems(mergedSuffix)) {
+		size, err := s.measureFiles([]string{stem}, mergedSuffix)
+		if err != nil {
+			return err
+		} else if freeSize -= size; freeSize < 0 {
+			return s.removeMergedSegments(stem)
+		}
 	}
 	return nil
+}
+
+// removeMergedSegments removes those up to lastStem. It starts with the oldest, whose rows the later ones may have corrected.
+func (s *Spool) removeMergedSegments(lastStem string) error {
+	names, err := s.listFiles()
+	for _, stem := range names.listStems(mergedSuffix) {
+		for _, suffix := range []string{mergedSuffix, labelSuffix} {
+			if err == nil && stem <= lastStem {
+				err = s.removeFile(stem + suffix)
+			}
+		}
+	}
+	return err
 }

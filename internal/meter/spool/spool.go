@@ -5,7 +5,7 @@
 //
 //   - [Spool.AddReadings] writes intervals. A full log is folded into a table of the last value of each interval.
 //   - [Spool.CopyStream] writes the source's own CSV. A full log becomes a segment, which records its settings. The worker
-//     removes a segment once the history has its rows.
+//     marks a segment as merged once the history has its rows, and only a merged segment is ever removed.
 //
 // The worker reads a [View]. It takes no lock, because it may be stopped at any time. The package handles plaintext
 // readings, so the process that uses the network may call only [GetPath] and [Spool.LabelReleasedLog].
@@ -32,6 +32,8 @@ const (
 	defaultLogSize = 1 << 20
 	// defaultCapacity leaves room within 64 MiB for the log and the newest segment.
 	defaultCapacity = 60 << 20
+	// maxMergedSize holds 400 days of rows of one minute.
+	maxMergedSize = 24 << 20
 )
 
 // ErrFull means that the spool has no room for further readings.

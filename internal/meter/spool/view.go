@@ -14,12 +14,8 @@ import (
 	"blindcohort/internal/forecasting/readings"
 )
 
-const (
-	// maxWindowRowCount is the number of rows that fit a meter's memory. It holds 400 days of 5-minute intervals.
-	maxWindowRowCount = 120_000
-	// retiredSegmentCount is the number of merged segments of other settings that stay, so that the owner can pipe them in again.
-	retiredSegmentCount = 2
-)
+// maxWindowRowCount is the number of rows that fit a meter's memory. It holds 400 days of 5-minute intervals.
+const maxWindowRowCount = 120_000
 
 // View is the content of a spool at one time.
 type View struct {
@@ -29,7 +25,8 @@ type View struct {
 	spool    *Spool
 	log      openLog
 	table    *openFile
-	segments []segment // with the log, if that is a stream's
+	segments []segment   // with the log, if that is a stream's
+	merged   []*openFile // opened on demand
 }
 
 type segment struct {
@@ -113,6 +110,9 @@ func (v *View) computeDigest() error {
 func (v *View) Close() {
 	v.log.closeFile()
 	v.table.closeFile()
+	for _, file := range v.merged {
+		file.closeFile()
+	}
 	for _, s := range v.segments {
 		if s.openFile != v.log.openFile {
 			s.closeFile()
@@ -125,7 +125,11 @@ func (v *View) CheckCapacity() error {
 	if v.log.openFile != nil {
 		return nil
 	}
-	return v.spool.checkCapacity()
+	names, err := v.spool.listFiles()
+	if err == nil {
+		_, err = v.spool.measureFreeSize(names)
+	}
+	return err
 }
 
 // Run is consecutive segments with the same settings and header. Its rows continue each other.
@@ -212,6 +216,14 @@ func (v *View) splitSegment(s segment, start int64) (parts []Part, err error) {
 // IsEmpty reports whether p has no row.
 func (p *Part) IsEmpty() bool { return p.ID.start == p.ID.end }
 
+// MeasureParts returns the bytes of all parts.
+func MeasureParts(lists ...[]Part) (size int64) {
+	for _, p := range slices.Concat(lists...) {
+		size += p.ID.end - p.ID.start
+	}
+	return size
+}
+
 // SelectWindow returns the parts from index on that one load can hold. They are two or more, unless the run ends.
 func (r *Run) SelectWindow(index int) ([]Part, error) {
 	parts, rowCount := r.Parts[index:], 0
@@ -256,57 +268,6 @@ func (w *windowReader) Seek(offset int64, whence int) (int64, error) {
 	}
 	w.Reader = io.MultiReader(inputs...)
 	return 0, nil
-}
-
-// RemoveSegments removes each segment of runs of which the history durably has all parts, as isMerged reports. It keeps the
-// newest segment of a stream that may continue, because that has the start of the next hours.
-func (v *View) RemoveSegments(runs []Run, settingsID string, isMerged func(PartID) bool) error {
-	for runIndex, run := range runs {
-		var stems, keptStems []string
-		for _, p := range run.Parts {
-			if p.file != v.log.openFile {
-				stems = append(stems, p.ID.stem)
-			}
-			if !isMerged(p.ID) {
-				keptStems = append(keptStems, p.ID.stem)
-			}
-		}
-		if stems = slices.Compact(stems); runIndex == len(runs)-1 && !v.HasIntervals() {
-			stems = stems[:max(len(stems)-1, 0)]
-		}
-		for _, stem := range stems {
-			if !slices.Contains(keptStems, stem) {
-				if err := v.spool.removeSegment(stem, run.Settings.ID != settingsID); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// removeSegment syncs each removal, because an old segment that returned alone would undo the corrections of later ones.
-func (s *Spool) removeSegment(stem string, isRetired bool) error {
-	if !isRetired {
-		if err := s.removeFile(stem + segmentSuffix); err != nil {
-			return err
-		}
-		return s.removeFile(stem + labelSuffix)
-	}
-	if err := s.FS.Rename(s.getPath(stem+segmentSuffix), s.getPath(stem+retiredSuffix)); errors.Is(err, fs.ErrNotExist) {
-		return nil // after an erasure
-	} else if err != nil {
-		return err
-	}
-	if err := s.FS.SyncDirectory(s.Directory); err != nil {
-		return err
-	}
-	names, err := s.listFiles()
-	stems := names.listStems(retiredSuffix)
-	for _, oldStem := range stems[:max(len(stems)-retiredSegmentCount, 0)] {
-		err = errors.Join(err, s.removeFile(oldStem+retiredSuffix))
-	}
-	return errors.Join(err, s.removeFile(stem+labelSuffix))
 }
 
 // dateOrderName is the file of the order that the dates of a run have shown. The days of one window may not show it.

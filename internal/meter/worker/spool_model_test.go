@@ -17,7 +17,7 @@ import (
 
 const modelStepCount = 150
 
-// Seed 9 leaves the temporary file of a label, and seed 215 folds a batch that a power loss then removes from the log.
+// Seeds 210 and 215 fold a batch that a power loss then removes from the log.
 var modelSeeds = []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 210, 215}
 
 // modelStart is the time from which the models count their minutes and hours.
@@ -212,7 +212,7 @@ func (f *modelFixture) loadSpoolHours() map[int]float64 {
 	return hours
 }
 
-// The logger changes between two units under one header. Its rows ascend, apart from repeats, and corrections of recent rows.
+// The logger changes between two units under one header. Its rows ascend, apart from repeats, corrections and late rows.
 func TestStreamedRowsMatchTheModel(t *testing.T) {
 	runModel(t, func(f *modelFixture) {
 		t, factors := f.t, map[string]float64{"kWh": 1, "Wh": 1000}
@@ -237,14 +237,17 @@ func TestStreamedRowsMatchTheModel(t *testing.T) {
 				model[modelInterval{minute, 15}] = modelReading{kWh, stepIndex}
 			}
 			drawKWh := func() float64 { return float64(f.random.IntN(32)) / 8 }
-			if minute := nextMinute - 15*(1+f.random.IntN(3)); minute >= runMinute && f.random.IntN(3) == 0 {
+			// The reader takes a row of 00:00 that follows the evening of its date for 24:00, so none is late.
+			if minute := nextMinute - 15*(1+f.random.IntN(1<<f.random.IntN(10))); minute >= runMinute && f.random.IntN(3) == 0 && minute%(24*60) != 0 {
 				addRow(minute, drawKWh())
 			}
-			if minute := 15 * f.random.IntN(nextMinute/15+1); model[modelInterval{minute, 15}].stepIndex > 0 && f.random.IntN(3) == 0 {
+			if minute := 15 * f.random.IntN(nextMinute/15+1); model[modelInterval{minute, 15}].stepIndex > 0 && f.random.IntN(3) == 0 && minute%(24*60) != 0 {
 				addRow(minute, model[modelInterval{minute, 15}].kWh)
 			}
 			for count := f.random.IntN(16); count >= 0 || choice < 4 && nextMinute%60 != 0; count-- {
-				addRow(nextMinute, drawKWh())
+				if f.random.IntN(40) > 0 { // The row may come late.
+					addRow(nextMinute, drawKWh())
+				}
 				nextMinute += 15
 			}
 			f.repeatUntilDone(func() error { return f.appendToStream("timestamp,value\n", rows.String()) })

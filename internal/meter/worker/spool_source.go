@@ -19,6 +19,9 @@ type spoolSource struct {
 	digest [sha256.Size]byte
 	// windows holds the results of that view's windows, which need not be read again.
 	windows map[windowKey]windowResult
+	// repaired is the late rows that the history durably has, and partHours holds the hours in which a part has rows.
+	repaired  lateRows
+	partHours map[spool.PartID][]clockHour
 }
 
 // windowKey identifies the rows of one load, and how they were read.
@@ -43,17 +46,21 @@ type spoolMerge struct {
 	windows     map[windowKey]windowResult
 	mergedParts map[spool.PartID]bool
 	dateOrders  map[*spool.Run]string // those that are to be saved
+	repaired    lateRows
+	// newestRun is the run of the newest rows, and newestOptions are those that have read them.
+	newestRun     *spool.Run
+	newestOptions readings.Options
 	// isClockSuspect means that the newest rows lie in the future. Older ones may then have been skipped although they are right.
 	isClockSuspect bool
 	hasMerged      bool // so every later window must be read too, since it may have corrections
 	warnings       []string
 }
 
-// updateFromSpool merges the spool into the history, saves that, and only then removes the segments that it has.
+// updateFromSpool merges the spool into the history, saves that, and only then retires the segments that it has.
 // isHistoryNew means that the history has been replaced since the last call.
 func (h *home) updateFromSpool(ctx context.Context, now time.Time, isHistoryNew bool) error {
 	if isHistoryNew {
-		h.spool.windows = nil
+		*h.spool = spoolSource{Spool: h.spool.Spool}
 	}
 	m := h.mergeSpool(ctx, now)
 	defer m.closeView()
@@ -66,11 +73,11 @@ func (h *home) updateFromSpool(ctx context.Context, now time.Time, isHistoryNew 
 		}
 	}
 	if !m.isClockSuspect {
-		if err := m.view.RemoveSegments(m.runs, h.history.series[0].settingsID, func(id spool.PartID) bool { return m.mergedParts[id] }); err != nil {
+		if err := m.retireSegments(ctx); err != nil {
 			return err
 		}
 	}
-	h.spool.digest, h.spool.windows = m.view.Digest, m.windows
+	h.spool.digest, h.spool.windows, h.spool.repaired = m.view.Digest, m.windows, m.repaired
 	return nil
 }
 
@@ -95,6 +102,11 @@ func (h *home) mergeSpool(ctx context.Context, now time.Time) *spoolMerge {
 	return m
 }
 
+// isReadFailure reports whether err says nothing about the rows. It ends a pass, which the next refresh repeats.
+func isReadFailure(err error) bool {
+	return errors.Is(err, errReadBlocked) || errors.As(err, new(*fs.PathError))
+}
+
 func (m *spoolMerge) closeView() {
 	if m.view != nil {
 		m.view.Close()
@@ -109,7 +121,7 @@ func (m *spoolMerge) mergeView(ctx context.Context) (err error) {
 		return err
 	}
 	for index := range m.runs {
-		if err = m.mergeRun(ctx, &m.runs[index], index == len(m.runs)-1 && !m.view.HasIntervals()); errors.Is(err, errReadBlocked) {
+		if err = m.mergeRun(ctx, &m.runs[index], index == len(m.runs)-1 && !m.view.HasIntervals()); isReadFailure(err) {
 			return err
 		}
 	}
@@ -143,7 +155,7 @@ func (m *spoolMerge) mergeRun(ctx context.Context, run *spool.Run, isNewest bool
 			return err
 		}
 		isLast := index+len(parts) == len(run.Parts)
-		if err = m.mergeWindow(ctx, run, parts, isNewest && isLast); err != nil && len(parts) > 1 && !errors.Is(err, errReadBlocked) {
+		if err = m.mergeWindow(ctx, run, parts, isNewest && isLast); err != nil && len(parts) > 1 && !isReadFailure(err) {
 			parts, isLast = parts[:1], false
 			err = m.mergeWindow(ctx, run, parts, false)
 		}
@@ -151,7 +163,7 @@ func (m *spoolMerge) mergeRun(ctx context.Context, run *spool.Run, isNewest bool
 		for _, p := range parts {
 			m.mergedParts[p.ID] = m.mergedParts[p.ID] || isMerged
 		}
-		if errors.Is(err, errReadBlocked) || isNewest && isLast {
+		if isReadFailure(err) || isNewest && isLast {
 			return err
 		} else if !m.mergedParts[parts[0].ID] && len(m.warnings) == 0 {
 			m.warnings = []string{fmt.Sprintf("the rows of %s are not used, and stay until you delete that file: %v", parts[0].Path, err)}
@@ -171,7 +183,7 @@ func (m *spoolMerge) mergeWindow(ctx context.Context, run *spool.Run, parts []sp
 		if recorded.Options == nil || ComputeSettingsID(*recorded.Options) != recorded.ID {
 			return fmt.Errorf("they were written under the settings %s, whose options are not known; run the meter with those once", recorded.ID)
 		}
-		if err := m.mergeWithDateOrder(ctx, run, parts, recorded, false); err == nil || errors.Is(err, errReadBlocked) {
+		if err := m.mergeWithDateOrder(ctx, run, parts, recorded, false); err == nil || isReadFailure(err) {
 			return err
 		}
 	}
@@ -182,7 +194,7 @@ func (m *spoolMerge) mergeWindow(ctx context.Context, run *spool.Run, parts []sp
 func (m *spoolMerge) mergeWithDateOrder(ctx context.Context, run *spool.Run, parts []spool.Part, settings spool.Settings, isNewest bool) error {
 	key := windowKey{first: parts[0].ID, last: parts[len(parts)-1].ID, settingsID: settings.ID}
 	err := m.mergeParts(ctx, run, parts, key, *settings.Options, isNewest)
-	if err != nil && !errors.Is(err, errReadBlocked) && settings.Options.DateOrder == "" {
+	if err != nil && !isReadFailure(err) && settings.Options.DateOrder == "" {
 		if key.dateOrder = m.findDateOrder(run); key.dateOrder != "" {
 			options := *settings.Options
 			options.DateOrder = key.dateOrder
@@ -200,8 +212,19 @@ func (m *spoolMerge) findDateOrder(run *spool.Run) string {
 	return order
 }
 
+func (m *spoolMerge) readWindow(ctx context.Context, run *spool.Run, parts []spool.Part, options readings.Options, tail readings.Tail) (*readings.Home, error) {
+	var loaded *readings.Home
+	if err := m.source.runRead(ctx, func(ctx context.Context) (err error) {
+		loaded, err = readings.ReadWindow(ctx, run.OpenParts(parts), options, m.now, tail)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return loaded, nil
+}
+
 // mergeParts merges one window into the series of key.settingsID.
-func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spool.Part, key windowKey, options readings.Options, isNewest bool) (err error) {
+func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spool.Part, key windowKey, options readings.Options, isNewest bool) error {
 	if known, isKnown := m.spool.windows[key]; isKnown && !isNewest && !known.hasFutureRows && (known.err != nil || !m.hasMerged) {
 		m.windows[key] = known
 		return known.err
@@ -217,27 +240,28 @@ func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spo
 			}
 		}()
 	}
-	var loaded *readings.Home
-	tail := m.history.newTail(target, *tailRows)
-	if err := m.source.runRead(ctx, func(ctx context.Context) (err error) {
-		loaded, err = readings.ReadWindow(ctx, run.OpenParts(parts), options, m.now, tail)
-		return err
-	}); err != nil {
+	loaded, err := m.readWindow(ctx, run, parts, options, m.history.newTail(target, *tailRows))
+	if err != nil {
+		if isReadFailure(err) {
+			return err
+		}
 		m.history.addFailedLoad(target, err)
-		// These errors may not recur: the rows may lie in the future, or the read may have failed.
-		if !errors.Is(err, readings.ErrNoReadings) && !errors.Is(err, errReadBlocked) && !errors.As(err, new(*fs.PathError)) {
+		if !errors.Is(err, readings.ErrNoReadings) { // which may not recur, if the rows lie in the future
 			m.windows[key] = windowResult{err: err}
 		}
 		m.isClockSuspect = m.isClockSuspect || isNewest && errors.Is(err, readings.ErrNoReadings) && !parts[0].IsEmpty()
 		return err
 	}
 	*tailRows = m.history.addLoad(target, loaded, false, m.Options)
+	if err := m.repairHours(ctx, run, parts, options, target, loaded); err != nil {
+		return err
+	}
 	m.windows[key], m.hasMerged = windowResult{hasFutureRows: hasFutureRows(loaded)}, true
 	if loaded.DateOrder != options.DateOrder && loaded.DateOrder != m.findDateOrder(run) {
 		m.dateOrders[run] = loaded.DateOrder
 	}
 	if isNewest {
-		m.isClockSuspect = hasFutureRows(loaded)
+		m.isClockSuspect, m.newestRun, m.newestOptions = hasFutureRows(loaded), run, options
 		m.setNewestLoad(loaded)
 	}
 	return nil

@@ -168,14 +168,14 @@ func formatQuarterHour(start time.Time) string { return formatRow(start, 0.25) }
 
 func TestLongStreamReachesTheHistoryBeforeItLeavesTheSpool(t *testing.T) {
 	t.Parallel()
-	f := newSpoolFixture(t, readings.Options{TimeZone: midnight.Location(), Unit: "W"})
-	f.streamRows("timestamp,value\n", listRows(100, time.Minute, func(start time.Time) string { return fmt.Sprintf("%d,1000.0\n", start.Unix()) }))
+	f := newSpoolFixture(t, readings.Options{TimeZone: midnight.Location(), Unit: "kW"})
+	f.streamRows("timestamp,value\n", listRows(120, time.Minute, func(start time.Time) string { return fmt.Sprintf("%d,1\n", start.Unix()) }))
 	requireNoError(t, os.MkdirAll(filepath.Join(f.StateDirectory, historyName, "blocked"), 0o700))
 	if err := f.updateHistory(t.Context(), f.now); err == nil || len(f.listSegments(".csv")) != 2 {
 		t.Fatalf("the segments are %q after the error %v, expected two and an error", f.listSegments(".csv"), err)
 	}
 	requireNoError(t, os.RemoveAll(filepath.Join(f.StateDirectory, historyName)))
-	if f.expectHours(100 * 24); len(f.listSegments(".csv")) != 1 {
+	if f.expectHours(120 * 24); len(f.listSegments(".csv")) != 1 {
 		t.Errorf("the segments are %q, expected one", f.listSegments(".csv"))
 	}
 }
@@ -201,8 +201,8 @@ func TestUnreadRowsOfOtherSettingsAreReadWithThoseAndCanBeAdopted(t *testing.T) 
 	f.restartWorker()
 	f.expectHours(0)
 	f.streamRows("timestamp,value\n", listRows(1, 15*time.Minute, func(start time.Time) string { return formatRow(start, 250) }))
-	if f.expectHours(24); !strings.Contains(fmt.Sprint(f.report.HistoryWarnings), firstID) || len(f.listSegments(".previous")) != 1 {
-		t.Errorf("the warnings are %q and the kept files %q, expected an offer to adopt and one file", f.report.HistoryWarnings, f.listSegments(".previous"))
+	if f.expectHours(24); !strings.Contains(fmt.Sprint(f.report.HistoryWarnings), firstID) || len(f.listSegments(".merged")) != 1 {
+		t.Errorf("the warnings are %q and the kept files %q, expected an offer to adopt and one file", f.report.HistoryWarnings, f.listSegments(".merged"))
 	}
 	f.AdoptedSettingsID = firstID
 	f.restartWorker()
@@ -261,15 +261,40 @@ func TestFaultyValueInAStreamRemovesItsHour(t *testing.T) {
 	f.expectHours(23)
 }
 
-// The spool cannot keep the intervals of a stream, whose rows may be registers or several channels.
-func TestKnownIssueStreamIgnoresTheCorrectionOfARemovedRow(t *testing.T) {
+func TestLateRowOfAStreamChangesItsHour(t *testing.T) {
 	t.Parallel()
-	f := newSpoolFixture(t, readings.Options{})
-	f.spool.LogSize = 2048
-	f.streamRows(readingsHeader, listRows(10, 15*time.Minute, formatQuarterHour))
-	f.expectHours(240)
-	f.streamRows(readingsHeader, []string{formatRow(midnight.AddDate(0, 0, -9), 2.25)})
-	f.expectHours(240)
+	f, first := newSpoolFixture(t, readings.Options{ImportChannels: []string{"car", "house"}, SparseChannels: []string{"car"}}), midnight.AddDate(0, 0, -10)
+	f.spool.LogSize = 4096
+	f.streamRows(channelRowsHeader, listRows(10, 15*time.Minute, func(start time.Time) string {
+		if start.Equal(first.AddDate(0, 0, 2).Add(45 * time.Minute)) {
+			return ""
+		}
+		return formatChannelRow(start, "car", 0.125) + formatChannelRow(start, "house", 0.125)
+	}))
+	f.expectHours(239)
+	f.streamRows(channelRowsHeader, []string{
+		formatChannelRow(first.Add(time.Hour), "house", 2.125), formatChannelRow(first.AddDate(0, 0, 2).Add(45*time.Minute), "house", 0.25),
+	})
+	for range 2 {
+		f.expectHours(240, 3)
+		f.restartWorker()
+	}
+}
+
+func TestMergedSegmentsLeaveWithTheirHoursOrWhenThereIsNoRoom(t *testing.T) {
+	t.Parallel()
+	for capacity, maxSize := range map[int64]int64{1 << 20: 460 * 24 * 31, 100 << 10: 120 << 10} {
+		f := newSpoolFixture(t, readings.Options{})
+		f.spool.LogSize, f.spool.Capacity = 16<<10, capacity
+		for rows := range slices.Chunk(listRows(600, time.Hour, func(start time.Time) string { return formatRow(start, 1) }), 1000) {
+			f.streamRows(readingsHeader, rows)
+			requireNoError(t, f.updateHistory(t.Context(), f.now))
+		}
+		f.expectHours(400 * 24)
+		if size := int64(len(f.listSegments(".merged"))) * f.spool.LogSize; size > maxSize || size < maxSize/2 {
+			t.Errorf("the merged segments have about %d bytes, expected at most %d and at least half of that", size, maxSize)
+		}
+	}
 }
 
 func TestReadingsFromBeforeAnErasureAreNotStoredAgain(t *testing.T) {
