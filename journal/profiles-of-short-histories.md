@@ -29,16 +29,18 @@ the heating degrees, with 90 days, in eight seasons. The others compare with the
 | 0.01, 0.01, 0.01, 3 | 39.5 | 5.0 | 11.4 | 4.2 | 4.1 | 3.0 |
 | 0.001, 0.001, 0.001, 3 | 17.2 | 2.7 | 9.4 | 8.3 | 7.5 | 3.4 |
 | 0.001, 0.001, 0.1, 3 | 8.7 | 3.7 | 9.8 | 5.1 | 12.8 | 3.7 |
-| **0.0005, 0.005, 0.01, 3** | 4.3 | 2.9 | 10.7 | 8.3 | 11.9 | 3.2 |
+| 0.0005, 0.005, 0.01, 3 | 4.3 | 2.9 | 10.7 | 8.3 | 11.9 | 3.2 |
+| **0.01, 0.01, 0.01, 3, with a supplement for heating at 0.0005** (first 7 days) | 3.7 | 3.8 | 11.4 | 4.2 | 4.1 | 3.1 |
 
-Standard homes stay within 2.4% in the last four rows. No row is best in both cases: a fleet of short histories needs the slopes that each home has seen, while in a mixed fleet those slopes are extrapolated to seasons
-in which the load is not linear. The first guess, that clipping caused the mixed fleets' error, was wrong: a clip norm seven times as large left it unchanged. The chosen row favors the first year of a deployment, because a mature
-fleet has far fewer than a quarter of such homes. Its cost there is up to 5.6% on the measured days of storage heaters, probably from clipping.
+Standard homes stay within 2.4% in all but the first row. No single set of penalties is best in both cases: a fleet of short histories needs the slopes that each home has seen, while in a mixed fleet those slopes are extrapolated to seasons
+in which the load is not linear. The first guess, that clipping caused the mixed fleets' error, was wrong: a clip norm seven times as large left it unchanged. A home cannot know its fleet, so it uploads both fits. They differ along one direction per hour, which takes 24 values, and the estimate adds
+that supplement only if the group has an unmeasured season. Undoing the penalty at the operator's end instead would multiply the noise by up to 20.
 
-In a fleet of all kinds, the mean of the measured days is within 1.1% of the truth, and four weeks are within 4.6% of the forecast from complete histories. The error grows with the distance from
-the measured season, for solar roofs to 13% after 11 to 14 days, so forecasts end after 7.
+In a fleet of all kinds, the mean of the measured days is within 1% of the truth, and four weeks are within 4.3% of the forecast from complete histories. With only 30 short histories, which were by chance of other kinds than the rest,
+that was 5.9%: the correction assumes that the homes with gaps are like the others of their group. The error grows with the distance from the measured season, for solar roofs to 13% or more after 11 to 14 days, so forecasts end after 7.
+Solar roofs with 90 days still miss 5% in that week, with a mean of 4.0% and up to 11.4% of their small net load.
 
 ## Cost
 
 With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.
-An upload has 306 values instead of 293, within the same ciphertext.
+An upload has 330 values instead of 293, within the same ciphertext.

@@ -44,7 +44,7 @@ func (s *survey) runRounds(t *testing.T, seed uint64) *Estimate {
 	requireNoError(t, err)
 	record.PublicData = s.series.Encode()
 	random, values := rand.New(rand.NewPCG(seed, 0)), make([]float32, ValueCount)
-	gapRandom := rand.New(rand.NewPCG(seed, 2)) // the noise on the coefficients does not depend on the number of segments
+	gapRandom := rand.New(rand.NewPCG(seed, 2)) // the noise on the coefficients does not depend on the number of later values
 	for roundIndex, rosterSize := range rosterSizes {
 		f, err := newFitter(&record)
 		requireNoError(t, err)
@@ -258,8 +258,10 @@ func TestShortHistoriesGiveTheDemandOfASyntheticFleet(t *testing.T) {
 		complete := f.addMeanRound(homes...)
 		for _, historyDayCounts := range [][]int{{90}, {365, 365, 365, 60}} {
 			var shortened []*readings.Hourly
-			for index, home := range homes {
-				shortened = append(shortened, removeDays(home, 0, DefaultDayCount-historyDayCounts[index%len(historyDayCounts)]))
+			for _, home := range homes {
+				for _, dayCount := range historyDayCounts { // as in a large fleet, the short histories are of the same kinds of home
+					shortened = append(shortened, removeDays(home, 0, DefaultDayCount-dayCount))
+				}
 			}
 			f.record.Rounds = nil
 			estimate := f.addMeanRound(shortened...)

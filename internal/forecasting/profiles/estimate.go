@@ -91,7 +91,11 @@ func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement
 	}
 	deviation.scaleComponent(&g.scaledProfile, 1/sizeScale)
 	deviation.scaleResponses(1 / responseScale)
-	e.basis.correctForGaps(&deviation, roundGaps)
+	var supplement heatingSupplement
+	for hour, value := range slot.Mean[min(supplementOffset, len(slot.Mean)):] {
+		supplement[hour] = kWhPerValue * float64(value) / responseScale
+	}
+	e.basis.correctForGaps(&deviation, &supplement, roundGaps)
 	deviation.scaleResponses(responseScale)
 	g.weightedSum.addScaled(&g.scaledProfile, weight)
 	g.weightedSum.addScaled(&deviation, weight)

@@ -24,8 +24,10 @@ const (
 	// A round's gap counts from fleetGapSigmas standard deviations of its noise on. A group has its own if that is
 	// groupGapSigmas of them away from the fleet's.
 	fleetGapSigmas, groupGapSigmas = 2, 4
-	// The ridge penalties of a home without readings. The slopes of heating and sunshine are the largest, so they are shrunk least.
-	heatingPenalty, irradiancePenalty, responsePenalty, seasonPenalty = 0.0005, 0.005, 0.01, 3
+	// The ridge penalties of a home without readings, on the responses to weather and weekday and on the annual harmonics.
+	responsePenalty, seasonPenalty = 0.01, 3
+	// weakHeatingPenalty replaces responsePenalty for the heating degrees in a [heatingSupplement].
+	weakHeatingPenalty = 0.0005
 )
 
 // gaps holds the fraction of each segment's hours that have no reading.
@@ -36,9 +38,9 @@ func (b *basis) findSegment(dayIndex int) int { return dayIndex * segmentCount /
 
 // computePenalties returns the ridge penalties of a fit that lacks missingFraction of the days. They pull a home's responses
 // toward its group's. The constant has none, so the home keeps its own level on the missing days.
-func computePenalties(missingFraction float64) *vector {
+func computePenalties(missingFraction, heatingPenalty float64) *vector {
 	penalties := newConstantVector(responsePenalty)
-	penalties[0], penalties[heatingIndex], penalties[irradianceIndex] = 0, heatingPenalty, irradiancePenalty
+	penalties[0], penalties[heatingIndex] = 0, heatingPenalty
 	for column := range penalties {
 		if penalties[column] *= math.Sqrt(missingFraction); column >= seasonIndex {
 			penalties[column] += seasonPenalty * missingFraction * missingFraction
@@ -88,7 +90,7 @@ type gapSum struct {
 
 func (s *gapSum) addSlot(slot measurement.Slot, noiseSigma float64) {
 	if len(slot.Mean) == ValueCount {
-		for segment, value := range slot.Mean[gapOffset:] {
+		for segment, value := range slot.Mean[gapOffset:supplementOffset] {
 			s.sums[segment] += slot.Size * float64(value)
 		}
 		s.size, s.variance = s.size+slot.Size, s.variance+noiseSigma*noiseSigma
@@ -106,39 +108,75 @@ type gapClass struct {
 	factors   [hourCount]matrix
 }
 
-// listGapClasses assumes that a home which lacks a segment also lacks all segments with a larger gap, as histories of
-// different lengths do. It omits the homes that lack only unmeasured segments.
-func (b *basis) listGapClasses(groupGaps *gaps) (classes []gapClass) {
-	previous := 0.0
-	for _, gap := range slices.Compact(slices.Sorted(slices.Values(groupGaps[:]))) {
-		if gap == 0 || gap > maxGap {
-			continue
-		}
-		class, missingCount := gapClass{share: gap - previous}, 0
-		for hour := range class.factors {
-			class.factors[hour] = newIdentityMatrix()
-		}
-		for index := range b.days {
-			if groupGaps[b.findSegment(index)] >= gap {
-				missingCount++
-				for hour := range class.factors {
-					class.factors[hour].addOuterProduct(&b.regressors[index][hour], -1/float64(len(b.days)))
-				}
+// newGapClass returns the class of the homes that lack the segments with a gap of at least minGap.
+func (b *basis) newGapClass(groupGaps *gaps, minGap, heatingPenalty float64) (class gapClass) {
+	for hour := range class.factors {
+		class.factors[hour] = newIdentityMatrix()
+	}
+	missingCount := 0
+	for index := range b.days {
+		if groupGaps[b.findSegment(index)] >= minGap {
+			missingCount++
+			for hour := range class.factors {
+				class.factors[hour].addOuterProduct(&b.regressors[index][hour], -1/float64(len(b.days)))
 			}
 		}
-		class.penalties = computePenalties(float64(missingCount) / float64(len(b.days)))
-		for hour := range class.factors {
-			class.factors[hour].factorize(class.penalties)
+	}
+	class.penalties = computePenalties(float64(missingCount)/float64(len(b.days)), heatingPenalty)
+	for hour := range class.factors {
+		class.factors[hour].factorize(class.penalties)
+	}
+	return class
+}
+
+// listGapClasses assumes that a home which lacks a segment also lacks all segments with a larger gap, as histories of
+// different lengths do. It omits the homes that lack only unmeasured segments.
+func (b *basis) listGapClasses(groupGaps *gaps, heatingPenalty float64) (classes []gapClass) {
+	previous := 0.0
+	for _, gap := range slices.Compact(slices.Sorted(slices.Values(groupGaps[:]))) {
+		if gap > 0 && gap <= maxGap {
+			class := b.newGapClass(groupGaps, gap, heatingPenalty)
+			class.share, previous = gap-previous, gap
+			classes = append(classes, class)
 		}
-		classes, previous = append(classes, class), gap
 	}
 	return classes
 }
 
+// heatingSupplement has, for each hour, the signed distance from a home's fit to the one with weakHeatingPenalty. The latter is better in
+// the home's own season, and worse in others. The distance has a direction that depends only on the home's gaps.
+type heatingSupplement [hourCount]float64
+
+// addSupplement moves deviation to the mean of the fits with weakHeatingPenalty, in the direction of the homes that have the measured days.
+func (b *basis) addSupplement(deviation *coefficients, supplement *heatingSupplement, groupGaps *gaps) {
+	class := b.newGapClass(groupGaps, math.Nextafter(maxGap, 1), responsePenalty)
+	for hour, distance := range supplement {
+		direction := vector{heatingIndex: 1}
+		class.factors[hour].solve(&direction)
+		deviation[hour].addScaled(&direction, distance/math.Sqrt(direction.computeDot(&direction)))
+	}
+}
+
+// fitHour replaces the right side of a home's regression by its solution, and returns that hour of its [heatingSupplement].
+func fitHour(gram *matrix, rightSide *vector, missingFraction float64) (distance float64) {
+	weakGram, difference := *gram, *rightSide
+	gram.factorize(computePenalties(missingFraction, responsePenalty))
+	gram.solve(rightSide)
+	weakGram.factorize(computePenalties(missingFraction, weakHeatingPenalty))
+	weakGram.solve(&difference)
+	difference.addScaled(rightSide, -1)
+	return math.Copysign(math.Sqrt(difference.computeDot(&difference)), difference[heatingIndex])
+}
+
 // correctForGaps replaces a group's mean deviation by the one that its homes would have uploaded without their gaps. A home
 // with the Gram matrix G and the penalties P uploads d - inverse(G+P)*P*d instead of its true deviation d.
-func (b *basis) correctForGaps(deviation *coefficients, groupGaps *gaps) {
-	classes, uploaded := b.listGapClasses(groupGaps), *deviation
+func (b *basis) correctForGaps(deviation *coefficients, supplement *heatingSupplement, groupGaps *gaps) {
+	heatingPenalty := responsePenalty
+	if slices.Max(groupGaps[:]) > maxGap { // only the homes' own seasons get a forecast
+		heatingPenalty = weakHeatingPenalty
+		b.addSupplement(deviation, supplement, groupGaps)
+	}
+	classes, uploaded := b.listGapClasses(groupGaps, heatingPenalty), *deviation
 	for range correctionStepCount {
 		next := uploaded
 		for index := range classes {

@@ -111,16 +111,17 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 }
 
 // encodeProfile writes the scaled and clipped deviation of home from its group's profile to the start of values, and its gaps
-// from gapOffset on. Together they have a squared norm of at most profileShare.
+// and supplement from gapOffset on. Together they have a squared norm of at most profileShare.
 func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotIndex int) error {
 	var (
 		group, b              = f.getGroup(slotIndex), f.basis
 		deviation             coefficients
 		grams                 [hourCount]matrix
+		supplement            heatingSupplement
 		missingCounts         [hourCount]int
 		homeGaps, segmentSize gaps
 	)
-	defer func() { deviation, grams = coefficients{}, [hourCount]matrix{} }()
+	defer func() { deviation, grams, supplement = coefficients{}, [hourCount]matrix{}, heatingSupplement{} }()
 	for hour := range grams { // The basis is orthonormal over all days, from which the missing ones are subtracted.
 		grams[hour] = newIdentityMatrix()
 	}
@@ -146,9 +147,10 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 	if dayCount := len(b.days) - slices.Max(missingCounts[:]); dayCount < minHomeDayCount {
 		return fmt.Errorf("%w: %d days from %s to %s, expected at least %d at each hour", ErrNoReadings, dayCount, f.GetFirstDay(), f.LastDay, minHomeDayCount)
 	}
+	var supplementSquare float64
 	for hour := range grams {
-		grams[hour].factorize(computePenalties(weight * float64(missingCounts[hour])))
-		grams[hour].solve(&deviation[hour])
+		supplement[hour] = responseScale * fitHour(&grams[hour], &deviation[hour], weight*float64(missingCounts[hour]))
+		supplementSquare += supplement[hour] * supplement[hour]
 	}
 	deviation.scaleResponses(responseScale)
 	deviation.scaleComponent(&group.scaledProfile, sizeScale)
@@ -158,8 +160,9 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 		values[gapOffset+segment] = float32(value)
 		remainingShare -= value * value
 	}
-	factor := min(math.Sqrt(profileShare)/group.clipNorm, math.Sqrt(remainingShare)/deviation.computeNorm())
+	factor := min(math.Sqrt(profileShare)/group.clipNorm, math.Sqrt(remainingShare/(deviation.computeDot(&deviation)+supplementSquare)))
 	for hour := range deviation {
+		values[supplementOffset+hour] = float32(factor * supplement[hour])
 		for column, value := range deviation[hour] {
 			values[hour*regressorCount+column] = float32(factor * value)
 		}
