@@ -248,6 +248,9 @@ func computeMeanReading(homes []readings.Hourly, date weather.Date, hour int) fl
 // from complete histories, which has the error of the regression alone.
 func TestShortHistoriesGiveTheDemandOfASyntheticFleet(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("it fits 2,900 homes")
+	}
 	const homeCount, windowDayCount = 120, 28
 	for _, startDayOfYear := range []int{1, 90, 180, 270} {
 		f := newSeasonFixture(t, startDayOfYear)

@@ -187,6 +187,6 @@ func (s operatorShell) checkDemandForecast(commandLine string, homeKWh []float32
 			s.t.Errorf("the row %v is not scaled to the total", row)
 		}
 	}
-	s.expectFailure(commandLine+" --total "+totalPath, "its last day, "+formatMeasuredDay(59), "has no values on "+formatMeasuredDay(59))
+	s.expectFailure(commandLine+" --total "+totalPath, "its last day, "+formatMeasuredDay(59), "no value for the 60 minutes from "+formatMeasuredDay(59))
 	s.expectFailure(commandLine+" --date "+formatMeasuredDay(60), "no complete day "+formatMeasuredDay(60))
 }
