@@ -42,5 +42,5 @@ Solar roofs with 90 days still miss 5% in that week, with a mean of 4.0% and up 
 
 ## Cost
 
-With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.
+With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%, and the four full fleets have 7.0, 7.1, 7.1 and 7.4%, with every group within its limit. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.
 An upload has 330 values instead of 293, within the same ciphertext.
