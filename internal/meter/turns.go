@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/wire"
@@ -78,11 +79,13 @@ func (p *participation) estimateUploadTime(key *verifiedKey) time.Duration {
 }
 
 // computeTurnPosition returns a value in [0, 1) that is uniform over the meters, and below 1/turnPeriod once in any
-// turnPeriod consecutive training steps.
+// turnPeriod consecutive training steps or decrypted measurement rounds.
 func (p *participation) computeTurnPosition() float64 {
 	roundIndex := p.view.bundle.Step
 	if p.view.bundle.IsMeasurement() { // those rounds have one step
-		roundIndex = p.round.Task.Policy.GetDraw(p.round.ID.GetNumber())
+		if record, err := measurement.Decode(p.view.bundle.Measurement); err == nil {
+			roundIndex += uint32(len(record.Rounds))
+		}
 	}
 	digest := wire.Hash("turn", &p.config.Credential.MeterID)
 	return math.Ldexp(float64(binary.BigEndian.Uint32(digest[:])+roundIndex*turnStride*(1<<32/turnPeriod)), -32)

@@ -7,9 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"blindcohort/internal/learning/measurement"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/protocoltest"
 )
 
 func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
@@ -32,6 +34,19 @@ func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
 				t.Errorf("at a transfer time of %v, the turns of step %d take %.2f of the window, expected about %.2f", transferTime, step, load, turnLoad)
 			}
 		}
+	}
+}
+
+func TestEachMeasurementRoundHasOtherTurns(t *testing.T) {
+	record, positions := measurement.Record{ValueCount: 1}, map[float64]bool{}
+	p := participation{Meter: new(Meter), round: &protocol.Round{Task: protocoltest.NewTask(1)}} // the rounds' draws are congruent
+	for range turnPeriod {
+		p.view.bundle = &verifiedBundle{Bundle: protocol.Bundle{Step: 5, Measurement: record.EncodeForMeters()}}
+		positions[p.computeTurnPosition()] = true
+		record.Rounds = append(record.Rounds, measurement.Round{NoiseSigma: 1})
+	}
+	if len(positions) != turnPeriod {
+		t.Errorf("a meter has %d positions in %d measurement rounds, expected another in each", len(positions), turnPeriod)
 	}
 }
 
