@@ -79,10 +79,13 @@ export async function runContribute(
     signal,
     log: console.error,
   });
-  let outcome: Outcome | undefined;
+  const receiptPath = storage.finishReceiptedUpload();
+  let outcome: Outcome | undefined = receiptPath === null ? undefined : { receiptPath, secrets: null };
   try {
-    await meter.presentReceipt(); // of a run that was interrupted
-    outcome = await meter.obtainReceipt();
+    if (outcome === undefined) {
+      await meter.presentReceipt(); // of a run that was interrupted
+      outcome = await meter.obtainReceipt();
+    }
     await meter.presentReceipt();
   } catch (error) {
     if (!signal.aborted) throw error;

@@ -185,6 +185,15 @@ export class Storage {
     return path;
   }
 
+  /** Completes an interrupted `saveReceipt`, which erases the witness. Returns the receipt's path, or null. */
+  finishReceiptedUpload(): string | null {
+    const { pendingUpload } = this.state;
+    if (pendingUpload === null) return null;
+    const path = join(this.directory, `${pendingUpload.round}${RECEIPT_SUFFIX}`);
+    // The file is written again, because its directory may not have been synced.
+    return existsSync(path) ? this.saveReceipt(decodeMessage(ReceiptFile, readFileSync(path))) : null;
+  }
+
   /** Returns the receipt of the newest bundle's round, or null. */
   loadCurrentReceipt(): Receipt | null {
     const path = join(this.directory, `${this.state.bundle?.version ?? 0n}${RECEIPT_SUFFIX}`);

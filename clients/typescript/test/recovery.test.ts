@@ -5,12 +5,13 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { computeHash, computeSha256, hashTask } from "../src/digests.js";
-import { Announcement, Phase, UnsignedCredential } from "../src/messages.js";
+import { decodeMessage } from "../src/encoding.js";
+import { Announcement, Phase, Receipt, ReceiptFile, UnsignedCredential } from "../src/messages.js";
 import { computePartition } from "../src/sortition.js";
 import { Storage } from "../src/storage.js";
 import { classifyStatus } from "../src/transport.js";
 import { crash, createMeter, createStateDirectory, runMeter, shard, type Handler } from "./scripted-round.js";
-import { bundleDigest, credential, round, task } from "./vectors.js";
+import { bundleDigest, credential, decodeHex, round, roundVectors, task } from "./vectors.js";
 
 const crashAtRecord: Handler = ({ path }) => {
   if (path.endsWith("/records")) throw crash;
@@ -52,6 +53,16 @@ test("only an exclusion of the record ends the pending upload", async (t) => {
     await assert.rejects(outcome, failure);
     assert.notEqual(Storage.open(directory).state.pendingUpload, null);
   }
+});
+
+test("a pending upload whose receipt is on disk ends without a request", async (t) => {
+  const directory = createStateDirectory(t);
+  await assert.rejects(runMeter(directory, crashAtRecord), crash);
+  assert.equal(Storage.open(directory).finishReceiptedUpload(), null);
+  const path = join(directory, `${round}.receipt`);
+  writeFileSync(path, ReceiptFile.encode(decodeMessage(Receipt, decodeHex(roundVectors.receipt))));
+  assert.equal(Storage.open(directory).finishReceiptedUpload(), path);
+  assert.equal(Storage.open(directory).state.pendingUpload, null);
 });
 
 test("a task must descend from a pilot that has excluded the meter", async (t) => {
