@@ -64,12 +64,15 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 		Short: "Open rounds again, after a pause or a halt",
 		Args:  cobra.NoArgs,
 	}
-	roundCount := command.Flags().Int("rounds", 0, "pause again after this many further rounds (default: never)")
+	roundCount := command.Flags().Int("rounds", 0, "pause again after this many further training rounds; 0 resumes only a measurement (default: never)")
 	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		remainingRoundCount, message := control.Unlimited, "Training is resumed."
 		if command.Flags().Changed("rounds") {
-			if *roundCount < 1 || *roundCount >= control.Unlimited {
-				return fmt.Errorf("--rounds is %d, expected 1 to %d", *roundCount, control.Unlimited-1)
+			if *roundCount < 0 || *roundCount >= control.Unlimited {
+				return fmt.Errorf("--rounds is %d, expected 0 to %d", *roundCount, control.Unlimited-1)
+			} else if *roundCount == 0 {
+				err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.ResumeMeasurement(ctx) })
+				return program.PrintIfDone(command, err, "The measurement is resumed. Training is paused.")
 			}
 			remainingRoundCount, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
 		}

@@ -85,8 +85,7 @@ func followMeasurement(command *cobra.Command, connection *operatorConnection, c
 			return nil
 		case !report.IsMeasuring(): // a pause lets the open round finish
 		case report.HaltReason != "":
-			return fmt.Errorf("%s; the measurement continues after `blindcohort operator resume --rounds 1`, "+
-				"which also allows one later training round unless training is complete", report.HaltReason)
+			return fmt.Errorf("%s; the measurement continues after `blindcohort operator resume --rounds 0`, which allows no training round", report.HaltReason)
 		case isFirst: // what the round waits for may still be that of training
 			fmt.Fprintf(command.OutOrStdout(), "Measurement round %d of at most %d is due.\n", report.Measurement.RoundCount+1, report.Measurement.PlannedRoundCount)
 		case time.Since(logTime) >= measurementLogInterval:

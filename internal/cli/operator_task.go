@@ -24,7 +24,7 @@ effect as soon as no round is open. A new task continues from the published mode
 needs a new task, so that the versions that meters see keep rising.
 
 Complete training stays complete unless a new task comes with --train-further. Without that flag, a
-task with another recipe pauses training until "operator resume".
+task with another recipe or other models pauses it until "operator resume".
 
 Revoked certificates stop working at once, on every replica that the command reaches and in the
 operator's trust file, which it updates. That happens only after the coordinator has accepted the task.

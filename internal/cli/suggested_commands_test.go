@@ -141,6 +141,11 @@ func TestEverySuggestedCommandRunsInBothLayouts(t *testing.T) {
 					continue
 				case command == "operator abandon": // it needs an open round, so TestOperatorControlsRounds runs it
 					continue
+				case command == "operator resume --rounds 0": // it needs a measurement, as in TestHaltedMeasurementResumesWithoutATrainingRound
+					if err := executeQuoted(s.Context(), "`blindcohort "+command+" --cluster cluster`"); err == nil || !strings.Contains(err.Error(), "none is running") {
+						t.Errorf("%s: the error is %v, expected the coordinator's refusal", command, err)
+					}
+					continue
 				case strings.Contains(command, "WEATHER_FILE"):
 					s.requireNoError(os.WriteFile("weather.csv", []byte("date,temperature_c\n2025-01-01,4\n"), 0o600))
 				case strings.Contains(command, "--restore"):

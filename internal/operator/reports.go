@@ -29,6 +29,7 @@ func (c *Client) waitForReport(ctx context.Context, historyCount int, check func
 			c.discoverCoordinator(ctx)
 			return err
 		}
+		report.Warnings = append(report.Warnings, overview.ListOperatorCertificateWarnings(c.node.GetExpiry(), time.Now())...)
 		return check(report)
 	})
 	return report, err

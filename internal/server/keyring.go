@@ -28,12 +28,14 @@ const (
 	trustCopySuffix = ".adopted-trust"
 )
 
-const missingCopyWarning = "the keyring cannot be saved beside the certificate file: replace this replica's trust file with the operator's"
+const missingCopyWarning = "the keyring cannot be saved beside the certificate file: replace this replica's trust file with the operator's, and restart it"
 
 // keyringState is what a server needs to adopt keyrings.
 type keyringState struct {
 	trust   *identity.Trust
 	adopted chan struct{} // has a value after a change
+	// trustFileSequence is that of the keyring in the trust file, which outlasts a rebuild too.
+	trustFileSequence uint32
 
 	mutex         sync.Mutex
 	saved, copied savedTrust
@@ -51,7 +53,7 @@ var errOtherAuthority = errors.New("is from another authority than the trust fil
 // revocations trust may lack.
 func loadKeyringState(trust *identity.Trust, fileSystem vfs.FS, dataDirectory, certificatePath string) (*keyringState, error) {
 	k := &keyringState{
-		trust: trust, adopted: make(chan struct{}, 1),
+		trust: trust, adopted: make(chan struct{}, 1), trustFileSequence: trust.GetKeyring().Sequence,
 		saved: savedTrust{path: filepath.Join(dataDirectory, savedTrustName)}, copied: savedTrust{path: certificatePath + trustCopySuffix},
 	}
 	if err := k.saved.loadInto(trust, fileSystem); err != nil {
@@ -114,7 +116,7 @@ func (s *server) adoptKeyring(keyring *identity.Keyring) error {
 		}()
 	}
 	// A server must run with its certificate on a read-only volume.
-	if err := k.copied.updateFrom(k.trust, s.environment.FS); err != nil {
+	if err := k.copied.updateFrom(k.trust, s.environment.FS); err != nil && k.trustFileSequence < keyring.Sequence {
 		s.environment.Logger.Warn(missingCopyWarning, "error", err)
 	}
 	return k.saved.updateFrom(k.trust, s.environment.FS)
@@ -124,7 +126,7 @@ func (s *server) adoptKeyring(keyring *identity.Keyring) error {
 func (k *keyringState) lacksCopy() bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.copied.sequence < k.trust.GetKeyring().Sequence
+	return max(k.copied.sequence, k.trustFileSequence) < k.trust.GetKeyring().Sequence
 }
 
 // followKeyrings saves the keyring of the trust file, and adopts that of each published task. It fails once one

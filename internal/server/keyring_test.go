@@ -101,6 +101,32 @@ func TestAdoptedKeyringSurvivesAnEmptiedDataDirectory(t *testing.T) {
 	if err := unwritable.adoptKeyring(after.GetTrust().GetKeyring()); err != nil || !unwritable.keyring.lacksCopy() {
 		t.Errorf("without a writable copy, the error is %v and lacksCopy is %v, expected only a warning", err, unwritable.keyring.lacksCopy())
 	}
+	repaired := startServer(after.GetTrust(), filepath.Join(t.TempDir(), "absent", "server.pem"), 1)
+	if err := repaired.adoptKeyring(after.GetTrust().GetKeyring()); err != nil || repaired.keyring.lacksCopy() {
+		t.Errorf("with the keyring in the trust file, the error is %v and lacksCopy is %v, expected no warning", err, repaired.keyring.lacksCopy())
+	}
+}
+
+func TestKnownIssueMachineWithOnlyOlderFilesAcceptsARevokedCertificate(t *testing.T) {
+	before, after := newRevokingAuthority(t)
+	serverFile, serverErr := before.IssueServer("coordinator.1")
+	revokedFile, operatorErr := before.IssueOperator("operator")
+	releasedtest.Check(t, errors.Join(serverErr, operatorErr))
+	revoked, err := tls.X509KeyPair(revokedFile, revokedFile)
+	releasedtest.Check(t, err)
+	s := &server{environment: NewEnvironment(slog.New(slog.DiscardHandler))}
+	s.keyring, err = loadKeyringState(before.GetTrust().Clone(), vfs.OS, t.TempDir(), filepath.Join(t.TempDir(), "server.pem"))
+	releasedtest.Check(t, err)
+	node, err := identity.ParseNode(serverFile, s.keyring.trust)
+	releasedtest.Check(t, err)
+	connection := tls.ConnectionState{PeerCertificates: []*x509.Certificate{revoked.Leaf}}
+	if err := node.NewPeerServerTLS().VerifyConnection(connection); err != nil {
+		t.Errorf("the verdict before the first task is %v, expected the known acceptance", err)
+	}
+	releasedtest.Check(t, s.adoptKeyring(after.GetTrust().GetKeyring()))
+	if err := node.NewPeerServerTLS().VerifyConnection(connection); !errors.Is(err, identity.ErrCertificateRevoked) {
+		t.Errorf("the verdict under the task's keyring is %v, expected %v", err, identity.ErrCertificateRevoked)
+	}
 }
 
 // A reinstalled machine has only the files that it is given, and its trust file may be the first one.

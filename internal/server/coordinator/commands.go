@@ -43,6 +43,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(registerVerifier),
 			new(adoptVersion6Rules),
 			new(recordClockWithArrivals),
+			new(resumeMeasurement),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

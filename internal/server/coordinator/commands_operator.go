@@ -48,10 +48,30 @@ func (a *setRemainingRoundCount) Apply(s *State, _ []byte) error {
 		s.measurement.plannedRoundCount = 0
 		s.revision++
 	}
-	if a.Count > 0 && s.haltReason != "" {
-		s.haltReason, s.failureCount = "", 0
+	if a.Count > 0 {
+		s.clearHalt()
 	}
 	return nil
+}
+
+// resumeMeasurement clears a halt and allows no training round. Unlike a pause, it keeps the measurement active.
+type resumeMeasurement struct{}
+
+func (*resumeMeasurement) Code(*wire.Codec) {}
+
+func (*resumeMeasurement) Apply(s *State, _ []byte) error {
+	if !s.measurement.isActive() {
+		return protocol.Errorf(protocol.Conflict, "--rounds is 0, which resumes only a measurement, and none is running")
+	}
+	s.remainingRoundCount, s.round.isCounted = 0, false
+	s.clearHalt()
+	return nil
+}
+
+func (s *State) clearHalt() {
+	if s.haltReason != "" {
+		s.haltReason, s.failureCount = "", 0
+	}
 }
 
 // countOpenedRounds returns a number that rises whenever a round opens.

@@ -328,3 +328,17 @@ func TestHomesCanUploadAgain330DaysAfterTheLastRound(t *testing.T) {
 	requireNoError(f.startMeasurementAt(start.Add(measurement.MinInterval).AddDate(0, 0, 19), 1))
 	expectMeasuredRounds(t, f.getBackup(), 1)
 }
+
+func TestHaltedMeasurementResumesWithoutATrainingRound(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	expectConflict(t, f.ResumeMeasurement(t.Context()), "none is running")
+	requireNoError(f.startMeasurementAt(time.Now(), 1))
+	for range maxFailureCount {
+		f.abandonForSmallRoster(0, 0)
+	}
+	f.expectBlockingReason("resume --rounds 0")
+	requireNoError(f.ResumeMeasurement(t.Context()))
+	expectMeasuredRounds(t, f.runMeasurementRound(), 1)
+	f.expectBlockingReason("training is paused")
+}

@@ -37,6 +37,8 @@ func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 		control.RouteLastRequest:  s.serveLastRequest,
 		control.RouteNewestTask:   s.serveNewestTask,
 		control.RoutePublicData:   s.servePublicData,
+
+		control.RouteResumeMeasurement: s.serveResumeMeasurement,
 	} {
 		routers.Operator(route, func(ctx context.Context, call *httpapi.Call) error {
 			if err := s.synchronizeState(ctx); err != nil {
@@ -135,6 +137,10 @@ func (s *Service) serveBackup(_ context.Context, call *httpapi.Call, state *Stat
 
 func (s *Service) serveAllow(ctx context.Context, call *httpapi.Call, state *State) error {
 	return s.proposeRequest(ctx, call, &setRemainingRoundCount{Observed: state.getCursor(), Count: call.GetInt("count")})
+}
+
+func (s *Service) serveResumeMeasurement(ctx context.Context, call *httpapi.Call, _ *State) error {
+	return s.proposeRequest(ctx, call, new(resumeMeasurement))
 }
 
 func (s *Service) serveAbandon(ctx context.Context, call *httpapi.Call, state *State) error {

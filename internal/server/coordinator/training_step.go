@@ -20,14 +20,14 @@ func (s *State) findContinuedStep(change *control.TaskChange) uint32 {
 	return uint32(source.CountUsedSteps()) + 1
 }
 
-// pauseAfterCompleteTraining keeps the rounds that were allowed for a schedule that is now complete from running another recipe, or
-// the remaining steps of a backup. It applies when change is queued, so that it undoes no later `resume`.
+// pauseAfterCompleteTraining keeps the rounds that were allowed for a schedule that is now complete from running another recipe,
+// untrained models or the remaining steps of a backup. It applies when change is queued, so that it undoes no later `resume`.
 func (s *State) pauseAfterCompleteTraining(change *control.TaskChange) {
 	source, current := s.findModelsFor(change), s.newBackup()
-	if source == nil || change.TrainsFurther || int(s.findContinuedStep(change)) > change.Task.Policy.Recipe.RoundCount {
+	if change.TrainsFurther || int(s.findContinuedStep(change)) > change.Task.Policy.Recipe.RoundCount {
 		return
 	}
-	if source.IsComplete() || current != nil && current.IsComplete() {
+	if source != nil && source.IsComplete() || current != nil && current.IsComplete() {
 		s.remainingRoundCount, s.round.isCounted = 0, false
 	}
 }

@@ -163,3 +163,11 @@ func TestRestoreOfAnEarlierStepPausesCompleteTraining(t *testing.T) {
 	f.publishChanges(control.TaskChange{Task: f.signRecipe(3, setTwoSteps), Backup: incomplete})
 	f.expectBlockingReason("training is paused")
 }
+
+func TestDiscardedModelsPauseCompleteTraining(t *testing.T) {
+	t.Parallel()
+	f, _ := newCompleteFixture(t)
+	task := f.signTask(3)
+	f.publishChanges(control.TaskChange{Task: task, DiscardModels: true, InitialWeights: make([]float32, task.Policy.Recipe.WeightCount)})
+	f.expectBlockingReason("training is paused")
+}

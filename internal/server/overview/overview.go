@@ -122,7 +122,8 @@ func NewReport(status *control.Status) (*Report, error) {
 	if (report.State == StateRunning || report.State == StateBlocked) && len(report.Outages) > 0 {
 		report.State = StateOutage
 	}
-	report.Warnings = slices.Concat(ListClockWarnings(status, time.Now()), listUpgradeWarnings(status), listDegradationWarnings(status), listLossWarnings(status))
+	report.Warnings = slices.Concat(ListClockWarnings(status, time.Now()), listUpgradeWarnings(status), listDegradationWarnings(status), listLossWarnings(status),
+		listReplicaCertificateWarnings(status, time.Now()))
 	if status.Policy == nil {
 		return report, nil
 	}

@@ -11,7 +11,8 @@ import (
 // remediesByCause has the failures of a running replica, by a part of their text. A restart cures none.
 var remediesByCause = []struct{ cause, remedy string }{
 	{"certificate has expired", "Certificates have expired, unless a machine's clock is wrong. At the authority, run " +
-		"`blindcohort authority renew cluster/*/*/server.pem cluster/operator.pem`, copy the files out, and restart the replicas."},
+		"`blindcohort authority renew cluster/*/*/server.pem cluster/operator.pem`, copy the files out, and restart " +
+		"every expired replica without waiting for the others."},
 	{"remote error: tls: bad certificate", "The replicas refuse this machine's certificate, which may be revoked. " +
 		"At the authority, run `blindcohort authority renew CERTIFICATE_FILE`, and copy the file here."},
 	{"the authority has revoked the certificate", "A revoked certificate needs a new file from `blindcohort authority renew CERTIFICATE_FILE`. " +
