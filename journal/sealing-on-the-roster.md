@@ -52,13 +52,20 @@ These are single runs with 4,000 meters on six busy cores. Idle time is the simu
 | The same, silent | 4.6 | 10.6 | 22.5 |
 | Dropouts of 14% | 2.5 | 37.5 | 38.1 |
 
-`uneven.toml` with 2,400 and 3,000 meters had uploads of 44 and 41 s, and receipt fractions of 0.985 and 0.988. `field.toml` with 3,000 meters took 227 s, and left no eligible meter charged without a receipt.
+| Other runs | Before | Now |
+|---|---|---|
+| `uneven.toml` with 2,400 and 3,000 meters: uploads; charged without a receipt | 15 and 21 s; 26 and 27 | 44 and 41 s; 16 and 10 |
+| 600 meters with 3.4% missing, and 60 connections that keep sending unsigned requests: uploads | 141 s | 13 s, and 14 s without those connections |
+| `field.toml` with 3,000 meters | | 227 s, with no eligible meter charged without a receipt |
+| Two rounds of `narrowband_turns.toml` | | 393 and 420 s, likewise |
+| The nine cases of `TestPublishedRoundHasEveryReceipt`, side by side on the same cores | 129 s | 140 s |
 
 ## Cost and limits
 
 - The allowance of 3% lies just above the 2.9% that the reference round loses. Each further percent costs 10 s.
 - A killed replica holds the uploads for 6 s, a silent one for 20 s, and an outage for up to 20 s instead of 2. Large rosters again wait for a twentieth of the phase's age. None of this was measured above 4,000 meters.
 - Up to 3% are unprotected if no replica counts them, because they have closed their connection or were deferred at their check-in. Up to 0.5% always are.
+- A short phase with ordinary dropouts idles for up to 6 s, until fewer than 0.5% are pending.
 - Stolen keys can hold the window, by trickling if they exceed 1.5%, or with one upload per period.
 - Charged meters dial about every 5 s in an outage, however large the fleet is.
 - A meter of an earlier release keeps its long delays, so only the servers' half protects it.

@@ -198,3 +198,11 @@ func TestHoldCoversTheBackoffOfALargeFleet(t *testing.T) {
 		}
 	}
 }
+
+// No replica counts the 2.5%, so they look like the dropouts of every round.
+func TestKnownIssueFewAbsentMetersThatNoReplicaCountsAreCutOff(t *testing.T) {
+	test := absence{meterCount: 25, duration: 5 * time.Second, othersTime: absenceStart}
+	if lostCount := countLostMeters(t, test); lostCount != test.meterCount {
+		t.Errorf("%d of %d absent meters lack a receipt, expected the known loss of all", lostCount, test.meterCount)
+	}
+}
