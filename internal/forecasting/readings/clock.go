@@ -50,24 +50,26 @@ func (c *collector) resolveClock(m *meter) error {
 }
 
 // resolveMidnights handles exports that write the end of a day as 00:00 of the same date. The rows beside
-// such a midnight are near the next one. The majority decides for a midnight between gaps.
+// such a midnight are near the next one, each on its own side. The majority decides for a midnight between gaps.
 func (c *collector) resolveMidnights(ch *channel) error {
 	if c.timeBase == csvfile.BaseUTC || ch.samples[0].intervalMinutes != 0 {
 		return nil
 	}
 	var candidates []int
 	var balance int
+	isReversed := isDescending(ch.samples)
 	for index := range ch.samples {
 		s := &ch.samples[index]
 		if (s.minute+int32(s.offsetMinutes))%minutesPerDay != 0 {
 			continue
 		}
 		isNearOwn, isNearNext, hasNeighbor := false, true, false
-		for _, other := range ch.samples[max(index-1, 0):min(index+2, len(ch.samples))] {
-			if distance := other.minute - s.minute; distance != 0 {
+		for otherIndex := max(index-1, 0); otherIndex < min(index+2, len(ch.samples)); otherIndex++ {
+			if distance := ch.samples[otherIndex].minute - s.minute; distance != 0 {
+				isInOrder := (distance > minutesPerDay) == (otherIndex > index != isReversed)
 				hasNeighbor = true
 				isNearOwn = isNearOwn || distance >= -60 && distance <= 60
-				isNearNext = isNearNext && distance >= minutesPerDay-120 && distance <= minutesPerDay+120 && distance != minutesPerDay
+				isNearNext = isNearNext && isInOrder && distance >= minutesPerDay-120 && distance <= minutesPerDay+120 && distance != minutesPerDay
 			}
 		}
 		if isNearOwn {

@@ -78,6 +78,7 @@ type meter struct {
 	lastMinute     int32
 	latestRows     latestRows // only of a growing file
 	channelPeriods []channelPeriod
+	lateLines      map[int32]uint32 // of [collector.findLateLines]
 }
 
 // findChannel returns nil if m has no such channel. It tries the exact name first, which is faster.

@@ -1,11 +1,14 @@
 package readings
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"blindcohort/internal/platform/csvfile"
 )
@@ -89,6 +92,23 @@ func readGrowingFile(input io.ReadSeeker, s settings) (*File, error) {
 		}
 	}
 	return nil, err
+}
+
+// isOtherHeader reports whether an unreadable row is a complete header whose time column has another name or position.
+func (t *tableReader) isOtherHeader(row []string) bool {
+	hasLostStart := strings.HasSuffix(strings.Join(t.names, "\n"), strings.Join(csvfile.TrimEmptyCells(row), "\n"))
+	if len(row) < 2 || hasLostStart || t.isDamagedHeader(row) || slices.ContainsFunc(row, csvfile.StartsWithDate) {
+		return false
+	}
+	_, err := resolveLayout(row, &t.collector.Options)
+	return err == nil
+}
+
+// IsHeaderChange reports whether a growing file that starts with the lines of header cannot continue with line, because
+// that is another header.
+func IsHeaderChange(header, line []byte, options *Options) bool {
+	_, err := readFile(bytes.NewReader(slices.Concat(header, line)), newGrowingSettings(context.Background(), *options, time.Time{}, Tail{}))
+	return errors.Is(err, csvfile.ErrHeaderChange) && !errors.Is(err, errTooManyFaultyRows) // which wraps the error of a damaged header
 }
 
 // isDamagedHeader reports whether a row that differs from the header is a truncated copy of it, or a

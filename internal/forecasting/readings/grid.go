@@ -30,6 +30,8 @@ type hourBin struct {
 	isVoid, lacksChannel bool
 	// hasFault means that a faulty value makes the hour void.
 	hasFault bool
+	// shiftMinutes is that of [span.alignToHours] for the segment that has set localHour.
+	shiftMinutes uint8
 }
 
 func (b *hourBin) isComplete() bool {
@@ -145,11 +147,14 @@ func (h *hourGrid) coverSegment(g segment) {
 		if elapsed := hour*secondsPerHour - aligned.start; elapsed > 0 && h.zone.location != nil {
 			offsetMinutes = h.zone.getOffset(int32((g.start + elapsed) / 60))
 		}
+		shiftMinutes := uint8((int32(g.offsetMinutes) + minutesPerDay) % 60)
 		if bin.localHour == 0 {
 			bin.line = g.line
+		} else if bin.shiftMinutes != shiftMinutes { // A clock change of half an hour puts parts of two hours into one bin.
+			bin.isVoid = true
 		}
 		if bin.localHour == 0 || !isLong {
-			bin.localHour = int32(hour) + (offsetMinutes+minutesPerDay)/60 - HoursPerDay
+			bin.localHour, bin.shiftMinutes = int32(hour)+(offsetMinutes+minutesPerDay)/60-HoursPerDay, shiftMinutes
 		}
 	}
 }

@@ -51,6 +51,9 @@ type Home struct {
 	// start could complete or change. LastLateLine is the last line with such a row.
 	LateIndexes  []int
 	LastLateLine int
+	// DetachedIndexes lists the other hours of a window that have rows but no value, and follow an hour without a value. Their first
+	// rows may precede the window, as when a long backfill has interrupted them.
+	DetachedIndexes []int
 	// FirstCoveredIndex is the first hour that starts after every channel has had a row. Earlier hours may be missing
 	// only because the file was trimmed.
 	FirstCoveredIndex int
@@ -145,7 +148,10 @@ func (f *File) newHome() *Home {
 		FirstCoveredIndex: int(f.firstCoveredHour) - firstHour, FirstReliableIndex: int(f.firstReliableHour) - firstHour,
 	}
 	for _, hour := range f.rowHours {
-		home.RowIndexes = append(home.RowIndexes, int(hour)-firstHour)
+		index := int(hour) - firstHour
+		if home.RowIndexes = append(home.RowIndexes, index); f.lateLines != nil && f.lateLines[hour] == 0 && !hourly.hasValue(index) && !hourly.hasValue(index-1) {
+			home.DetachedIndexes = append(home.DetachedIndexes, index)
+		}
 	}
 	for _, hour := range slices.Sorted(maps.Keys(f.lateLines)) {
 		if index := int(hour) - firstHour; index < home.FirstReliableIndex || !hourly.hasValue(index) {

@@ -22,7 +22,7 @@ func (c *collector) normalizeMeters() error {
 		if err := c.applyMeterStages(m, c.removeDuplicates, c.setLocalOffsets, c.recordShortestStep); err != nil {
 			return err
 		}
-		if c.Values == Cumulative {
+		if m.lateLines = c.findLateLines(m); c.Values == Cumulative {
 			c.removeEarlyReadings(m)
 		}
 	}
@@ -46,7 +46,7 @@ func (c *collector) buildFile() (*File, error) {
 		}
 		if c.isGrowing { // The file has one meter.
 			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
-			file.rowHours, file.lateLines = c.listRowHours(m), c.findLateLines(m)
+			file.rowHours, file.lateLines = c.listRowHours(m), m.lateLines
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
 			file.coveredRowHours = file.rowHours[uncoveredCount:]
 			file.tail.Rows = c.joinTail(m)

@@ -155,7 +155,7 @@ const expectedUnits = "kWh, Wh, MWh, kW or W"
 
 func parseUnit(name string) (u unit, isKnown bool) {
 	if len(name) > len("kWh") || strings.ContainsAny(name, " _.*-") { // a unit column has a cell in every row, and most need no pattern
-		name = wattHourPattern.ReplaceAllString(name, "Wh$1")
+		name = normalizeUnits(name)
 	}
 	switch strings.ToLower(name) {
 	case "kwh":

@@ -216,12 +216,16 @@ func (c *collector) listRowHours(m *meter) (hours []int32) {
 }
 
 // findLateLines returns, by local clock hour since 1970, the last line of a window whose interval follows that of a later
-// hour in its channel. A register has none, because its steps need an unbroken series.
+// hour in its channel. A register's reading also counts for the adjacent hours, into which its steps reach. Sparse registers
+// have none, because a step may start at any earlier row.
 func (c *collector) findLateLines(m *meter) map[int32]uint32 {
-	if !c.isWindow || c.Values == Cumulative {
+	if !c.isWindow || c.Values == Cumulative && slices.ContainsFunc(m.channels, c.isDeclaredSparse) {
 		return nil
 	}
-	lines := map[int32]uint32{}
+	lines, reachHours := map[int32]uint32{}, int32(0)
+	if c.Values == Cumulative {
+		reachHours = 1
+	}
 	for _, ch := range m.channels {
 		hour, firstLine, firstLaterLine := int32(0), uint32(math.MaxUint32), uint32(math.MaxUint32)
 		for _, s := range slices.Backward(ch.samples) {
@@ -229,7 +233,9 @@ func (c *collector) findLateLines(m *meter) map[int32]uint32 {
 				hour, firstLaterLine = c.findRowHour(&s), firstLine
 			}
 			if firstLine = min(firstLine, s.line); s.line > firstLaterLine {
-				lines[hour] = max(lines[hour], s.line)
+				for changed := hour - reachHours; changed <= hour+reachHours; changed++ {
+					lines[changed] = max(lines[changed], s.line)
+				}
 			}
 		}
 	}

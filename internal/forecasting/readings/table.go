@@ -145,6 +145,8 @@ func (t *tableReader) visitRow(row []string, err error) error {
 		return nil
 	case t.isTitleRow(row):
 		return t.skipTitle(row)
+	case c.isGrowing && t.isOtherHeader(row):
+		return csvfile.ErrHeaderChange
 	case t.resemblesTitle(row):
 		err = fmt.Errorf("the row %.80q differs from the titles above the header in more than a period or a total: %w", strings.Join(row, " "), errSectionChange)
 	}

@@ -91,10 +91,12 @@ var (
 		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
 	}
 	// wattHourPattern matches the spellings of Wh, and otherProductPattern those of a power times another time or quantity.
-	wattHourPattern     = regexp.MustCompile(`(?i)w[ _.*·⋅∙•×‑–-]*(?:h|hrs?|hours?)(\PL|$)`)
-	otherProductPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL|[.-](?:s|sec|min|d)(?:\PL|$))`)
-	pricePattern        = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
-	camelCasePattern    = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
+	wattHourPattern     = regexp.MustCompile(`(?i)w[\p{Zs}\p{Pd}_.*·⋅∙•・×−]*(?:h|hrs?|hours?)(\PL|$)`)
+	otherProductPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL| ?[(\[]h[)\]]|[.-](?:s|sec|min|d)(?:\PL|$))`)
+	// wattHourPerHourPattern matches Wh/h, which is a mean power. Wh/hh is the energy of half an hour.
+	wattHourPerHourPattern = regexp.MustCompile(`(?i)wh ?/ ?(?:h|hr|hour)(\PL|$)`)
+	pricePattern           = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
+	camelCasePattern       = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
 	// feedInPattern matches what means export: phrases, the register names 2.8.x, A- and -A, and the stems of
 	// German and Dutch compounds.
 	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|([AEP][-−–]|[-−–][AEP])( *[(\[/]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
@@ -200,9 +202,14 @@ func mayIncludeChannel(name, other string, isSameDirection bool) bool {
 		isSameDirection && csvfile.NamesTotal(name) != csvfile.NamesTotal(other)
 }
 
+// normalizeUnits replaces the spellings of Wh and W in name.
+func normalizeUnits(name string) string {
+	return wattHourPerHourPattern.ReplaceAllString(wattHourPattern.ReplaceAllString(name, "Wh$1"), "W$1")
+}
+
 // inferUnit returns the unit in a column's name. A price per kWh has none.
 func inferUnit(name string) unit {
-	if name = wattHourPattern.ReplaceAllString(name, "Wh$1"); pricePattern.MatchString(name) || otherProductPattern.MatchString(name) {
+	if name = normalizeUnits(name); pricePattern.MatchString(name) || otherProductPattern.MatchString(name) {
 		return unit{}
 	}
 	for _, pattern := range unitPatterns {

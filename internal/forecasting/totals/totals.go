@@ -68,6 +68,7 @@ func readIntervals(input io.Reader, zone *time.Location, dateOrder string) (inte
 	timestamps := csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	numbers := csvfile.NewNumberParser("", rows.Separator, "write the numbers in the form 1234.5")
 	scale := unitScales[csvfile.NormalizeName(rows.Header[valueIndex])]
+	qualityIndexes := csvfile.ListRatingColumns(csvfile.ListQualityColumns(rows.Header), valueIndex)
 	err = rows.VisitRows(func(row []string) error {
 		if isHeader, err := rows.IsRepeatedHeader(row, timeIndex); isHeader || csvfile.IsSummaryRow(row) {
 			return err
@@ -85,6 +86,9 @@ func readIntervals(input io.Reader, zone *time.Location, dateOrder string) (inte
 			return errors.New("the hour 24 shows that the times are the ends of their intervals; write their starts")
 		case zone == nil && start.Base != csvfile.BaseWallClock:
 			return errors.New("the timestamp is in UTC or has an offset, which may not be that of the homes; pass their zone, as in --time-zone Europe/Berlin")
+		}
+		if csvfile.FindFaultyQuality(row, qualityIndexes) >= 0 {
+			value = math.NaN()
 		}
 		intervals = append(intervals, interval{start, value * scale, rows.Line})
 		return nil

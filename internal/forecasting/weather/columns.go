@@ -37,7 +37,7 @@ type columns struct {
 	// An irradiance is the mean of the interval that starts at its timestamp, unless one of these is set.
 	isEnd, isInstant bool
 	otherTimes       []csvfile.OtherTimeColumn // must agree with the time column
-	qualities        []int                     // rate the values
+	qualities        map[int][]int             // the columns that rate the value at each index
 }
 
 var errNoTimeColumn = errors.New("the header has no column timestamp")
@@ -61,11 +61,6 @@ func findColumns(header []string) (c columns, err error) {
 	})
 	if c.time == absent {
 		c.date, c.time, c.hour, c.minute = absent, c.date, findTimeColumn(hourNames), findTimeColumn(minuteNames)
-	}
-	for index, name := range header {
-		if slices.ContainsFunc(csvfile.SplitWords(name), func(word string) bool { return slices.Contains(csvfile.QualityWords, word) }) {
-			c.qualities = append(c.qualities, index)
-		}
 	}
 	if c.time == absent {
 		return c, errNoTimeColumn

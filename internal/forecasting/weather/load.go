@@ -85,6 +85,9 @@ func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*table
 	}
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
+	r.qualities = map[int][]int{
+		r.temperature: listQualityColumns(r.rows.Header, r.temperature, irradiancePattern), r.irradiance: listQualityColumns(r.rows.Header, r.irradiance, temperaturePattern),
+	}
 	_, r.isOpenMeteo = r.rows.FindOpenMeteoOffset()
 	var err error
 	if r.zones, err = r.rows.NewZoneReader(zone, r.time, r.date, r.hour); err == nil {
@@ -243,7 +246,7 @@ func formatClock(text string) string {
 
 // parseValue returns the value in the column's unit, or NaN for a missing value, a placeholder or an absent column.
 func (r *tableReader) parseValue(row []string, index int, convert func(float64) float64, low, high float64, unit string) (float64, error) {
-	if index == absent || csvfile.FindFaultyQuality(row, csvfile.ListRatingColumns(r.qualities, index)) != absent {
+	if index == absent || csvfile.FindFaultyQuality(row, r.qualities[index]) != absent {
 		return math.NaN(), nil
 	}
 	value, err := r.numbers.Parse(row[index], r.rows.Line)

@@ -20,11 +20,16 @@ const (
 	bufferSize = 64 << 10
 	// maxBacklogSize limits the rows that wait in memory while the spool cannot be written.
 	maxBacklogSize = 4 << 20
-	retryDelay     = 10 * time.Second
+	// maxTitleCount limits the titles of a later header, which may follow any number of log messages.
+	maxTitleCount = 8
+	retryDelay    = 10 * time.Second
 )
 
 // rowPattern matches a line with a cell that starts with a digit.
 var rowPattern = regexp.MustCompile(`(^|[,;\t|])[ "]*\d`)
+
+// timePattern matches a line with a cell that starts like a date or a time. A header may have others, such as 1.8.0.
+var timePattern = regexp.MustCompile(`(^|[,;\t|])[ "]*(\d{4}|\d\d?[-/: ]\w|\d\d?\.\d\d?\.\d\d)| \d\d?:\d\d`)
 
 var errNoHeader = errors.New("it has no CSV header with a time column, such as timestamp,kwh; pass --time-column, or give other formats as a file")
 
@@ -32,15 +37,24 @@ var errNoHeader = errors.New("it has no CSV header with a time column, such as t
 type header struct {
 	options                *readings.Options
 	lines                  []byte
+	titleSize              int // of the lines above that of the columns
 	hasColumns, isFinished bool
 }
 
 // addLine reports whether line belongs to the header.
 func (h *header) addLine(line []byte) bool {
 	if h.isFinished = h.isFinished || h.hasColumns && rowPattern.Match(line); !h.isFinished {
+		if !h.hasColumns {
+			h.titleSize = len(h.lines)
+		}
 		h.lines, h.hasColumns = append(h.lines, line...), h.hasColumns || readings.IsTimeHeader(line, h.options)
 	}
 	return !h.isFinished
+}
+
+// isReplacedBy reports whether line starts a table with other columns, as after a restart of the source.
+func (h *header) isReplacedBy(line []byte) bool {
+	return h.isFinished && !timePattern.Match(line) && readings.IsHeaderChange(h.lines, line, h.options)
 }
 
 // checkLines fails if the lines so far cannot start a stream. isEnd means that no other follows.
@@ -107,7 +121,7 @@ func (s *Spool) CopyStream(ctx context.Context, stream Stream) error {
 // rowBatch is whole lines, which may be none.
 type rowBatch struct{ header, rows []byte }
 
-// The first byte of a checkpoint says whether the reader is inside a line. The header's lines follow it.
+// The first byte of a checkpoint says whether the reader is inside a line. The header's lines and an empty one follow it.
 const (
 	betweenLines = iota
 	insideLine
@@ -118,6 +132,29 @@ type streamReader struct {
 	*Stream
 	header   header
 	position byte
+	// titles holds the lines since the last one with a digit at the start of a cell. They belong to a header that follows.
+	titles [][]byte
+}
+
+// replaceHeader starts a header whose columns are in line. It keeps the earlier titles, which may state the zone.
+func (r *streamReader) replaceHeader(line []byte) {
+	lines := slices.Clone(r.header.lines[:r.header.titleSize])
+	for _, title := range r.titles {
+		if !bytes.Contains(lines, title) {
+			lines = append(lines, title...)
+		}
+	}
+	r.header, r.titles = header{options: r.header.options, lines: append(lines, line...), titleSize: len(lines), hasColumns: true}, nil
+	r.saveCheckpoint()
+}
+
+// recordTitle follows each line below the header.
+func (r *streamReader) recordTitle(line []byte) {
+	if rowPattern.Match(line) || readings.IsTimeHeader(line, r.header.options) {
+		r.titles = nil
+	} else {
+		r.titles = append(r.titles[max(len(r.titles)+1-maxTitleCount, 0):], slices.Clone(line))
+	}
 }
 
 // Read records in the checkpoint whether the bytes that it has consumed end inside a line.
@@ -132,7 +169,7 @@ func (r *streamReader) Read(buffer []byte) (int, error) {
 
 func (r *streamReader) saveCheckpoint() {
 	if r.Checkpoint != nil {
-		_, _ = r.Checkpoint.WriteAt(append([]byte{r.position}, r.header.lines...), 0) // Only a replacement needs it.
+		_, _ = r.Checkpoint.WriteAt(slices.Concat([]byte{r.position}, r.header.lines, []byte("\n")), 0) // Only a replacement needs it.
 	}
 }
 
@@ -143,6 +180,9 @@ func (r *streamReader) loadCheckpoint() {
 	if content, _ := io.ReadAll(io.NewSectionReader(r.Checkpoint, 0, 1+bufferSize)); len(content) > 0 {
 		r.position = content[0]
 		for line := range bytes.Lines(content[1:]) {
+			if len(line) == 1 { // A longer header may have left further lines.
+				break
+			}
 			r.header.addLine(line)
 		}
 	}
@@ -151,6 +191,13 @@ func (r *streamReader) loadCheckpoint() {
 func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch) error {
 	r.loadCheckpoint()
 	var rows []byte
+	sendRows := func() {
+		select {
+		case batches <- rowBatch{r.header.lines, rows}:
+		case <-ctx.Done():
+		}
+		rows = nil
+	}
 	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {
 		line, err := lines.ReadSlice('\n')
 		isEnd, isLong := errors.Is(err, io.EOF), errors.Is(err, bufio.ErrBufferFull)
@@ -166,10 +213,14 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 			r.Logger.Warn("the last line of standard input has no line feed, so it may be truncated, and is skipped")
 		case isEnd:
 			r.header.addLine(slices.Concat(line, []byte("\n")))
+		case r.header.isReplacedBy(line):
+			sendRows()
+			r.replaceHeader(line)
 		case r.header.addLine(line):
 			r.saveCheckpoint()
 		default:
 			rows = append(rows, line...)
+			r.recordTitle(line)
 		}
 		if err := r.header.checkLines(isEnd); err != nil {
 			return err
@@ -177,11 +228,7 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 		isSkipping = isLong
 		buffered, _ := lines.Peek(lines.Buffered()) // cannot fail
 		if r.header.hasColumns && (isEnd || len(rows) >= bufferSize || !bytes.Contains(buffered, []byte("\n"))) {
-			select {
-			case batches <- rowBatch{r.header.lines, rows}:
-			case <-ctx.Done():
-			}
-			if rows = nil; isEnd || ctx.Err() != nil {
+			if sendRows(); isEnd || ctx.Err() != nil {
 				return ctx.Err()
 			}
 		}
@@ -191,37 +238,50 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 // streamWriter holds the rows that are not stored yet.
 type streamWriter struct {
 	*Stream
-	spool           *Spool
-	header, backlog []byte
-	erasureID       int64 // when the rows of backlog arrived
-	droppedCount    int
+	spool        *Spool
+	backlog      []rowBatch // Consecutive ones have different headers.
+	erasureID    int64      // when the rows of backlog arrived
+	droppedCount int
 }
 
 func (w *streamWriter) addBatch(batch rowBatch) {
 	w.applyErasure()
-	if w.header = batch.header; len(w.backlog)+len(batch.rows) > maxBacklogSize {
+	size := len(batch.rows)
+	for _, waiting := range w.backlog {
+		size += len(waiting.header) + len(waiting.rows)
+	}
+	switch last := len(w.backlog) - 1; {
+	case size > maxBacklogSize:
 		w.droppedCount += bytes.Count(batch.rows, []byte("\n"))
-	} else {
-		w.backlog = append(w.backlog, batch.rows...)
+	case last >= 0 && bytes.Equal(w.backlog[last].header, batch.header):
+		w.backlog[last].rows = append(w.backlog[last].rows, batch.rows...)
+	default:
+		w.backlog = append(w.backlog, batch)
 	}
 }
 
 func (w *streamWriter) applyErasure() {
 	if id := w.LoadErasureID(); id != w.erasureID {
-		w.backlog, w.erasureID = nil, id
+		w.erasureID = id
+		for index := range w.backlog {
+			w.backlog[index].rows = nil
+		}
 	}
 }
 
 func (w *streamWriter) writeBacklog(ctx context.Context) error {
-	for isFirst := true; isFirst || len(w.backlog) > 0; isFirst = false {
+	for len(w.backlog) > 0 {
 		err := w.spool.runLocked(ctx, func() error {
 			w.applyErasure()
-			size := bytes.LastIndexByte(w.backlog[:min(len(w.backlog), 2*bufferSize)], '\n') + 1
-			err := w.spool.appendRows(ctx, w.Settings, w.header, w.backlog[:size])
-			if err == nil {
-				w.backlog = w.backlog[size:]
+			next := &w.backlog[0]
+			size := bytes.LastIndexByte(next.rows[:min(len(next.rows), 2*bufferSize)], '\n') + 1
+			if err := w.spool.appendRows(ctx, w.Settings, next.header, next.rows[:size]); err != nil {
+				return err
 			}
-			return err
+			if next.rows = next.rows[size:]; len(next.rows) == 0 {
+				w.backlog = w.backlog[1:]
+			}
+			return nil
 		})
 		if err != nil {
 			return err

@@ -24,6 +24,9 @@ type lateRows struct {
 // maxRepairSize limits the memory of a repair. It holds a window of 400 days of 5-minute rows, and two earlier segments.
 const maxRepairSize = 7 << 20
 
+// maxRoundingKWh bounds the difference between two exports of one hour, which may have different intervals.
+const maxRoundingKWh = 0.01
+
 func convertIndexes(loaded *readings.Home, indexes []int) []clockHour {
 	start, hours := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start)), make([]clockHour, len(indexes))
 	for position, index := range indexes {
@@ -61,17 +64,51 @@ func (m *spoolMerge) listPartHours(ctx context.Context, run *spool.Run, p spool.
 	return hours, true, nil
 }
 
-// repairHours merges the late hours of loaded, which is the content of window, into target.
+// listDoubtfulIndexes returns the detached hours of loaded that target lacks, and the hours between the first and the last one of
+// target to which loaded gives a new value. The rows of the latter may be late ones at regular steps, which look like longer intervals.
+func listDoubtfulIndexes(target *series, loaded *readings.Home) (indexes []int) {
+	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
+	for _, index := range loaded.DetachedIndexes {
+		if _, isFound := findHour(target.hours, start+clockHour(index)); !isFound {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, added := range listHours(loaded.Hourly, start+clockHour(max(loaded.FirstReliableIndex, 0))) {
+		count, isFound := findHour(target.hours, added.hour)
+		if isFound && count < len(target.hours)-1 && math.Abs(float64(added.kWh-target.hours[count].kWh)) > maxRoundingKWh ||
+			!isFound && count > 0 && count < len(target.hours) {
+			indexes = append(indexes, int(added.hour-start))
+		}
+	}
+	return indexes
+}
+
+// removeHours removes the values and the faults of the hours that isRemoved selects from loaded.
+func removeHours(loaded *readings.Home, isRemoved func(clockHour) bool) {
+	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
+	for index := range loaded.Hourly.KWh {
+		if isRemoved(start + clockHour(index)) {
+			loaded.Hourly.KWh[index] = float32(math.NaN())
+		}
+	}
+	loaded.FaultyIndexes = slices.DeleteFunc(loaded.FaultyIndexes, func(index int) bool { return isRemoved(start + clockHour(index)) })
+}
+
+// repairHours merges the late hours of loaded, which is the content of window, into target, and removes them from loaded.
 func (m *spoolMerge) repairHours(ctx context.Context, run *spool.Run, window []spool.Part, options readings.Options, target *series, loaded *readings.Home) error {
 	m.repaired = lateRows{window[0].ID, loaded.LastLateLine}
-	if len(loaded.LateIndexes) == 0 || m.repaired == m.spool.repaired && !m.hasMerged {
+	indexes := listDoubtfulIndexes(target, loaded)
+	if m.repaired != m.spool.repaired || m.hasMerged {
+		indexes = append(indexes, loaded.LateIndexes...)
+	}
+	if slices.Sort(indexes); len(indexes) == 0 {
 		return nil
 	}
 	earlier, err := m.view.ListEarlierParts(m.runs, run, window[0])
 	if err != nil {
 		return err
 	}
-	lateHours := convertIndexes(loaded, loaded.LateIndexes)
+	lateHours := convertIndexes(loaded, slices.Compact(indexes))
 	neededParts := make([][]spool.Part, len(lateHours))
 	for _, p := range earlier {
 		hours, isKnown, err := m.listPartHours(ctx, run, p, options)
@@ -93,7 +130,7 @@ func (m *spoolMerge) repairHours(ctx context.Context, run *spool.Run, window []s
 			}
 			parts = union
 		}
-		if err := m.reloadHours(ctx, run, parts, window, options, target, lateHours[:count]); err != nil {
+		if err := m.reloadHours(ctx, run, parts, window, options, target, loaded, lateHours[:count]); err != nil {
 			return err
 		}
 		lateHours, neededParts = lateHours[count:], neededParts[count:]
@@ -101,8 +138,9 @@ func (m *spoolMerge) repairHours(ctx context.Context, run *spool.Run, window []s
 	return nil
 }
 
-// reloadHours merges the ascending hours into target, with the rows of earlier and window.
-func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, window []spool.Part, options readings.Options, target *series, hours []clockHour) (err error) {
+// reloadHours merges the ascending hours into target, with the rows of earlier and window. They then leave partial, which is
+// the content of window alone.
+func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, window []spool.Part, options readings.Options, target *series, partial *readings.Home, hours []clockHour) (err error) {
 	if len(earlier) == 0 {
 		return nil
 	}
@@ -113,21 +151,19 @@ func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, w
 		}
 	}
 	if loaded == nil {
+		if len(partial.LateIndexes) == 0 { // The window alone then decides, as it does without earlier parts.
+			return nil
+		}
 		m.repaired = lateRows{} // so that the warning stays
 		m.warnings = append(m.warnings[:min(len(m.warnings), 1)], fmt.Sprintf("the late rows of %d hours cannot be joined with their earlier rows; send all rows of those hours again, in order", len(hours)))
 		return nil
 	}
-	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
-	isOtherHour := func(index int) bool {
-		_, isFound := slices.BinarySearch(hours, start+clockHour(index))
-		return !isFound
+	isReloaded := func(hour clockHour) bool {
+		_, isFound := slices.BinarySearch(hours, hour)
+		return isFound
 	}
-	for index := range loaded.Hourly.KWh {
-		if isOtherHour(index) {
-			loaded.Hourly.KWh[index] = float32(math.NaN())
-		}
-	}
-	loaded.FaultyIndexes = slices.DeleteFunc(loaded.FaultyIndexes, isOtherHour)
+	removeHours(partial, isReloaded)
+	removeHours(loaded, func(hour clockHour) bool { return !isReloaded(hour) })
 	if target.addReadings(loaded, m.history.erasure.findFirstHour(loaded.Hourly.Start.Location()), false, m.Options) {
 		m.history.isUnsaved = true
 	}

@@ -237,11 +237,10 @@ func TestStreamedRowsMatchTheModel(t *testing.T) {
 				model[modelInterval{minute, 15}] = modelReading{kWh, stepIndex}
 			}
 			drawKWh := func() float64 { return float64(f.random.IntN(32)) / 8 }
-			// The reader takes a row of 00:00 that follows the evening of its date for 24:00, so none is late.
-			if minute := nextMinute - 15*(1+f.random.IntN(1<<f.random.IntN(10))); minute >= runMinute && f.random.IntN(3) == 0 && minute%(24*60) != 0 {
+			if minute := nextMinute - 15*(1+f.random.IntN(1<<f.random.IntN(10))); minute >= runMinute && f.random.IntN(3) == 0 {
 				addRow(minute, drawKWh())
 			}
-			if minute := 15 * f.random.IntN(nextMinute/15+1); model[modelInterval{minute, 15}].stepIndex > 0 && f.random.IntN(3) == 0 && minute%(24*60) != 0 {
+			if minute := 15 * f.random.IntN(nextMinute/15+1); model[modelInterval{minute, 15}].stepIndex > 0 && f.random.IntN(3) == 0 {
 				addRow(minute, model[modelInterval{minute, 15}].kWh)
 			}
 			for count := f.random.IntN(16); count >= 0 || choice < 4 && nextMinute%60 != 0; count-- {

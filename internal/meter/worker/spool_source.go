@@ -252,10 +252,10 @@ func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spo
 		m.isClockSuspect = m.isClockSuspect || isNewest && errors.Is(err, readings.ErrNoReadings) && !parts[0].IsEmpty()
 		return err
 	}
-	*tailRows = m.history.addLoad(target, loaded, false, m.Options)
 	if err := m.repairHours(ctx, run, parts, options, target, loaded); err != nil {
 		return err
 	}
+	*tailRows = m.history.addLoad(target, loaded, false, m.Options)
 	m.windows[key], m.hasMerged = windowResult{hasFutureRows: hasFutureRows(loaded)}, true
 	if loaded.DateOrder != options.DateOrder && loaded.DateOrder != m.findDateOrder(run) {
 		m.dateOrders[run] = loaded.DateOrder

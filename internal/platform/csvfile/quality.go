@@ -11,6 +11,19 @@ var (
 	faultyQualities = []string{"missing", "invalid", "error", "unavailable", "offline", "no data", "no_data", "nodata", "fehlend", "fehlt", "geen gegevens"}
 )
 
+// ListQualityColumns returns the indexes of the names in header that have one of [QualityWords].
+func ListQualityColumns(header []string) (indexes []int) {
+	for index, name := range header {
+		if slices.ContainsFunc(SplitWords(name), IsQualityWord) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// IsQualityWord reports whether word is one of [QualityWords].
+func IsQualityWord(word string) bool { return slices.Contains(QualityWords, word) }
+
 // ListRatingColumns returns those of the quality columns at indexes that rate the column at valueIndex. If several alternate with
 // other columns, each rates the column before it. Otherwise they rate the whole row.
 func ListRatingColumns(indexes []int, valueIndex int) []int {

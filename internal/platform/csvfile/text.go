@@ -53,6 +53,7 @@ type Text struct {
 	options              TextOptions
 	source               io.Reader
 	fileSize, recordSize int64
+	endsWithZero         bool
 }
 
 // OpenText reads plain text, gzip or, if input is an [io.ReaderAt] and an [io.Seeker], a ZIP archive.
@@ -121,7 +122,18 @@ func (t *Text) StartRecord() {
 	t.recordSize = 0
 }
 
+// Read shortens a run of zero bytes, which a power loss can leave in a file, so that it damages only its row.
 func (t *Text) Read(buffer []byte) (int, error) {
+	for {
+		size, err := t.readWithinLimits(buffer)
+		if size == 0 || err != nil || !t.endsWithZero || len(bytes.TrimLeft(buffer[:size], "\x00")) > 0 {
+			t.recordSize, t.endsWithZero = t.recordSize+int64(size), size > 0 && buffer[size-1] == 0
+			return size, err
+		}
+	}
+}
+
+func (t *Text) readWithinLimits(buffer []byte) (int, error) {
 	if t.fileSize > t.options.MaxSize {
 		return 0, fmt.Errorf("the file exceeds the limit of %d MiB; split it", t.options.MaxSize>>20)
 	}
@@ -135,6 +147,5 @@ func (t *Text) Read(buffer []byte) (int, error) {
 	}
 	size, err := t.source.Read(buffer)
 	t.fileSize += int64(size)
-	t.recordSize += int64(size)
 	return size, err
 }

@@ -12,6 +12,18 @@ import (
 // otherOffsetMinutes adds the offsets of the abbreviations that [standardOffsetMinutes] does not give.
 var otherOffsetMinutes = map[string]int{"GMT": 0, "BST": 60, "CEST": 120, "EEST": 180, "MEZ": 60, "MESZ": 120, "HST": -600, "JST": 540}
 
+// namedRegions maps the [NormalizeName] of a zone's common name, or of its name on Windows, to a region.
+var namedRegions = map[string]string{
+	"et": "America/New_York", "ept": "America/New_York", "eastern": "America/New_York", "easterntime": "America/New_York", "est5edt": "America/New_York",
+	"ct": "America/Chicago", "cpt": "America/Chicago", "central": "America/Chicago", "centraltime": "America/Chicago", "cst6cdt": "America/Chicago",
+	"mt": "America/Denver", "mpt": "America/Denver", "mountain": "America/Denver", "mountaintime": "America/Denver", "mst7mdt": "America/Denver",
+	"pt": "America/Los_Angeles", "ppt": "America/Los_Angeles", "pacific": "America/Los_Angeles", "pacifictime": "America/Los_Angeles", "pst8pdt": "America/Los_Angeles",
+	"uk": "Europe/London", "gb": "Europe/London", "gmtstandardtime": "Europe/London",
+	"weuropestandardtime": "Europe/Berlin", "romancestandardtime": "Europe/Paris", "centraleuropestandardtime": "Europe/Budapest",
+	"centraleuropeanstandardtime": "Europe/Warsaw", "flestandardtime": "Europe/Helsinki", "gtbstandardtime": "Europe/Bucharest",
+	"usmountainstandardtime": "America/Phoenix", "indiastandardtime": "Asia/Kolkata", "chinastandardtime": "Asia/Shanghai",
+}
+
 var (
 	regionPattern = regexp.MustCompile(`\b(?:[A-Z][a-z]+|US)(?:/[A-Z][\w+-]*)+`)
 	// numericOffsetPattern matches an offset whose prefix is not the zone GMT.
@@ -132,7 +144,7 @@ func (z *ZoneStatements) ApplyTo(t *Timestamp, cell string) error {
 	if z.nameLocations != nil && !agreesWithHomeZone(*t, z.nameLocations, z.homeZone) {
 		return z.newConflictError(fmt.Sprintf("column %.80q", z.name), z.nameLocations[0], "remove the zone from the column's name")
 	}
-	if cell == "" {
+	if cell == "" || cell == "-" || strings.EqualFold(cell, "n/a") || strings.EqualFold(cell, "null") {
 		return nil
 	}
 	if cell != z.lastCell {
@@ -149,6 +161,9 @@ func (z *ZoneStatements) ApplyTo(t *Timestamp, cell string) error {
 
 // listCellLocations also knows "local", the home's city, and Windows' names of regions, such as "Eastern Standard Time".
 func (z *ZoneStatements) listCellLocations(cell string) []*time.Location {
+	if region, isKnown := namedRegions[NormalizeName(cell)]; isKnown {
+		return listLocations(region, z.homeZone)
+	}
 	if locations := listLocations(cell, z.homeZone); locations != nil {
 		return locations
 	}

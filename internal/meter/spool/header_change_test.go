@@ -1,0 +1,63 @@
+package spool
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+)
+
+// loadStreamFiles returns the contents of the segments and the log.
+func loadStreamFiles(t *testing.T, directory string) (contents []string) {
+	paths, err := filepath.Glob(filepath.Join(directory, DirectoryName, "*"+segmentSuffix))
+	requireNoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		contents = append(contents, string(content))
+	}
+	return contents
+}
+
+func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
+	const first, title = testHeader + row1, "Time zone: UTC\n"
+	for name, c := range map[string]struct {
+		input    string
+		expected []string // nil for the whole input
+	}{
+		"other unit":        {first + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"other time column": {first + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"earlier title":     {title + first + "time,wh\n" + row2, []string{title + first, title + "time,wh\n" + row2}},
+		"new title":         {first + title + "time,wh\n" + row2, []string{first + title, title + "time,wh\n" + row2}},
+		"same header":       {input: first + testHeader + row2},
+		"damaged header":    {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
+		"log message":       {input: first + "timeout, retrying\n" + row2},
+	} {
+		if c.expected == nil {
+			c.expected = []string{c.input}
+		}
+		for _, wrap := range []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.OneByteReader} {
+			directory := t.TempDir()
+			requireNoError(t, copyStream(t.Context(), directory, wrap(strings.NewReader(c.input))))
+			if actual := loadStreamFiles(t, directory); !slices.Equal(actual, c.expected) {
+				t.Errorf("%s: the files are %q, expected %q", name, actual, c.expected)
+			}
+		}
+	}
+}
+
+func TestReplacementContinuesUnderAShorterHeader(t *testing.T) {
+	directory := t.TempDir()
+	checkpoint, err := os.Create(filepath.Join(directory, "checkpoint"))
+	requireNoError(t, err)
+	defer checkpoint.Close()
+	for _, text := range []string{testHeader + row1 + "time,wh\n" + row1, row2} {
+		stream := newStream(strings.NewReader(text))
+		stream.Checkpoint = checkpoint
+		requireNoError(t, New(directory).CopyStream(t.Context(), stream))
+	}
+	expectContent(t, directory, "time,wh\n"+row1+row2)
+}
