@@ -23,7 +23,7 @@ func (l *Ledger) countReservedUploads(taskPolicy *policy.Policy) int {
 func (l *Ledger) chargeProfile(round protocol.RoundID, taskPolicy *policy.Policy) error {
 	roundTime, lastTime := taskPolicy.GetRoundTime(round.GetNumber()), time.Unix(l.LastProfileUnix, 0).UTC()
 	switch {
-	case l.ProfileCount > 0 && roundTime.Sub(lastTime) < measurement.MinInterval:
+	case l.LastProfileUnix != 0 && roundTime.Sub(lastTime) < measurement.MinInterval:
 		return fmt.Errorf("%w on %s", errAlreadyMeasured, lastTime.Format(time.DateOnly))
 	case l.countReservedUploads(taskPolicy) == 0:
 		return fmt.Errorf("the meter has uploaded %d load profiles, and the task has profile_years %d", l.ProfileCount, taskPolicy.ProfileYears)

@@ -52,7 +52,11 @@ func TestLoadProfilesHaveReservedBudgetAndAreUploadedOnceAYear(t *testing.T) {
 	if taskPolicy.ProfileYears = 3; uploadProfile(3*measurement.MinInterval) == nil {
 		t.Error("a further profile year has exceeded the budget")
 	}
-	if taskPolicy.BudgetEpoch++; uploadProfile(measurement.MinInterval+2*time.Hour) != nil {
+	taskPolicy.BudgetEpoch++
+	if err := uploadProfile(2 * measurement.MinInterval); !errors.Is(err, errAlreadyMeasured) {
+		t.Errorf("a profile within the interval has the error %v after a budget reset, expected %v", err, errAlreadyMeasured)
+	}
+	if uploadProfile(2*measurement.MinInterval+2*time.Hour) != nil {
 		t.Error("a new budget epoch permits no profile")
 	}
 }

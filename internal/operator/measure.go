@@ -67,7 +67,7 @@ func (o MeasureOptions) newRequest(status *control.Status, backup *control.Backu
 		return nil, err
 	}
 	last, stored := new(measurement.Record), profiles.Parameters{}
-	if count := len(backup.Measurements); count > 0 && backup.Measurements[count-1].IsCurrent(now, status.Policy.BudgetEpoch) {
+	if count := len(backup.Measurements); count > 0 && backup.Measurements[count-1].IsCurrent(now) {
 		last = &backup.Measurements[count-1]
 		if stored, err = profiles.ParseParameters(last); err != nil {
 			return nil, err

@@ -35,7 +35,7 @@ type Record struct {
 	IsVersion1 bool
 	// StartUnix is the time of the operator's request. It identifies the measurement.
 	StartUnix int64
-	// BudgetEpoch is that of the task at the start. In a later one, homes may upload again at once.
+	// BudgetEpoch is that of the task at the start. The measurement cannot continue in another.
 	BudgetEpoch uint32
 	// HomeCount is the number of enrolled homes, according to the operator.
 	HomeCount int
@@ -107,10 +107,8 @@ func (r *Record) GetExpiryTime() time.Time {
 	return time.Unix(max(r.StartUnix, r.Progress.LastUploadUnix), 0).UTC().Add(MinInterval)
 }
 
-// IsCurrent reports whether the homes of r would stay out of a new measurement at now.
-func (r *Record) IsCurrent(now time.Time, budgetEpoch uint32) bool {
-	return r.BudgetEpoch == budgetEpoch && now.Before(r.GetExpiryTime())
-}
+// IsCurrent reports whether the homes of r would stay out of a new measurement at now. A budget reset does not change that.
+func (r *Record) IsCurrent(now time.Time) bool { return now.Before(r.GetExpiryTime()) }
 
 // EncodeForMeters omits Progress, so that only a decrypted round changes the encoding.
 func (r *Record) EncodeForMeters() []byte {

@@ -31,7 +31,7 @@ func (m *startMeasurement) Apply(s *State, _ []byte) error {
 	switch {
 	case !s.hasVersion6Rules:
 		err = s.startMeasurementUnderVersion5Rules(record, m.RoundCount)
-	case isRoundOpen || last != nil && last.HasResults() && last.IsCurrent(record.GetStartTime(), record.BudgetEpoch):
+	case isRoundOpen || last != nil && last.HasResults() && last.IsCurrent(record.GetStartTime()):
 		err = s.continueMeasurement(&m.MeasurementRequest)
 	default:
 		err = s.addMeasurement(record, m.RoundCount)
@@ -51,6 +51,9 @@ func (s *State) continueMeasurement(request *control.MeasurementRequest) error {
 	}
 	startDay, expiryDay := record.GetStartTime().Format(time.DateOnly), record.GetExpiryTime().Format(time.DateOnly)
 	switch {
+	case record.BudgetEpoch != s.task.Policy.BudgetEpoch: // a meter of an earlier release would upload into it again
+		return protocol.Errorf(protocol.Conflict, "the measurement of %s cannot continue, because the budgets have been reset; "+
+			"its homes can upload again from %s", startDay, expiryDay)
 	case request.Record.Parameters != record.Parameters && record.HasResults():
 		return protocol.Errorf(protocol.Conflict, "the measurement of %s has results with other parameters, and its homes can upload again from %s: "+
 			"to continue it, omit --mean-load, --day-count and --last-day", startDay, expiryDay)
@@ -71,7 +74,7 @@ func (s *State) addMeasurement(record measurement.Record, roundCount int) error 
 	records := slices.Clip(s.measurement.records)
 	if last := s.measurement.getLast(); last != nil && !last.HasResults() {
 		records = slices.Clip(records[:len(records)-1])
-		if count := last.CountReceipts() + last.Progress.LostReceiptCount; count > 0 && last.IsCurrent(record.GetStartTime(), record.BudgetEpoch) {
+		if count := last.CountReceipts() + last.Progress.LostReceiptCount; count > 0 && last.IsCurrent(record.GetStartTime()) {
 			record.Progress.LostReceiptCount, record.Progress.LastUploadUnix = count, last.Progress.LastUploadUnix
 			if !s.hasUnmeasuredRoster(&record) {
 				return protocol.Errorf(protocol.Conflict, "%d of the %d homes have uploaded in rounds without a result, and the others are fewer than min_roster_size %d; "+
@@ -100,7 +103,7 @@ func (s *State) checkHomeCount(record *measurement.Record) error {
 func (s *State) startMeasurementUnderVersion5Rules(record measurement.Record, roundCount int) error {
 	switch last := s.measurement.getLast(); {
 	case s.measurement.isActive():
-	case last != nil && last.HasResults() && last.IsCurrent(record.GetStartTime(), record.BudgetEpoch):
+	case last != nil && last.HasResults() && last.BudgetEpoch == record.BudgetEpoch && last.IsCurrent(record.GetStartTime()):
 		if last.ModelsDigest != record.ModelsDigest && len(last.Rounds) < roundCount && s.hasUnmeasuredRoster(last) {
 			return protocol.Errorf(protocol.Conflict, "the models that define the measurement's groups have changed")
 		}
