@@ -127,7 +127,7 @@ export function createHttpsTransport(
         ...(isResend && { Resend: 1 }),
         ...(storedBundle && { "Stored-Bundle": storedBundle }),
       };
-      const timeout = waitMs + inactivityTimeoutMs;
+      let timeout = waitMs + inactivityTimeoutMs;
       const url = `https://${address}${PATH_PREFIX}${path}`;
       const outgoing = request(url, {
         agent,
@@ -177,6 +177,8 @@ export function createHttpsTransport(
         abortRequest(`queued for more than ${queueTimeoutMs} ms`, "queued");
       });
       outgoing.on("response", (response) => {
+        timeout = inactivityTimeoutMs; // the server no longer holds the request
+        outgoing.setTimeout(timeout);
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", handleError);
