@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"blindcohort/internal/cli/program"
 	"blindcohort/internal/meter"
@@ -33,11 +35,28 @@ import (
 // gatewayGCPercent trades processor time for memory in both of the meter's processes. docs/spec/meter.md has the peaks.
 const gatewayGCPercent = 25
 
+const defaultStateDirectory = "meter-state"
+
 // These flags make a copy of the meter's command line run as one of its child processes.
 const (
 	workerFlag  = "worker"
 	spoolerFlag = "spooler"
 )
+
+// childLogTimeout is how long the worker or the spooler waits for a stalled log. The meter goes on meanwhile, so a blocked worker
+// would cost forecasts and updates. Without any wait, the worker could be stopped before its last line is written.
+const childLogTimeout = 50 * time.Millisecond
+
+// queueLogLines replaces options.Logger, which writes to output, with one whose calls wait for at most timeout.
+func queueLogLines(options *daemon.Options, output io.Writer, timeout time.Duration) *logwriter.Writer {
+	log := logwriter.New(output, timeout, options.Logger)
+	options.Logger = slog.New(slog.NewTextHandler(log, nil))
+	return log
+}
+
+func isChildProcess(flags *pflag.FlagSet) bool {
+	return flags.Changed(workerFlag) || flags.Changed(spoolerFlag)
+}
 
 // setChildCommands sets the commands of the worker, and of the spooler if the readings come from standard input.
 func setChildCommands(options *daemon.Options, hasSpooler bool) error {
@@ -86,6 +105,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			runtime.GOMAXPROCS(1)
 			// These signals must end a child, and the meter then replaces the worker.
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
+			defer queueLogLines(&options, command.ErrOrStderr(), childLogTimeout).Flush()
 		}
 		if isSpooler {
 			if err := spool.New(options.StateDirectory).CopyStream(context.WithoutCancel(command.Context()), spool.Stream{
@@ -127,19 +147,19 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 		if err := readingsOptions.Validate(); err != nil {
 			return err
 		}
-		options.HasLearner = learnerCommand != nil
+		if options.HasLearner = learnerCommand != nil; options.HasLearner {
+			options.CheckLearner = func() error { return external.CheckStart(learnerCommand) }
+		}
 		options.Settings = daemon.Settings{ReadingsPath: readingsPath, SettingsID: worker.ComputeSettingsID(*readingsOptions)}
 		if err := setChildCommands(&options, hasSpooler); err != nil {
 			return err
 		}
 		resident.EvictProgram() // again, for the pages that were in use before the restart
 		// The worker and the learner fill the same output, so waiting for it would show a server how much they have logged.
-		log := logwriter.New(command.ErrOrStderr(), 0, options.Logger)
-		defer log.Flush()
-		options.Logger = slog.New(slog.NewTextHandler(log, nil))
+		defer queueLogLines(&options, command.ErrOrStderr(), 0).Flush()
 		return daemon.Run(command.Context(), &options)
 	}
-	command.PersistentFlags().StringVar(&options.StateDirectory, "state", "meter-state", "the `directory` of the meter's keys, budget and receipts")
+	command.PersistentFlags().StringVar(&options.StateDirectory, "state", defaultStateDirectory, "the `directory` of the meter's keys, budget and receipts")
 	flags := command.Flags()
 	flags.StringVar(&readingsPath, "readings", "", "the home's readings `file`; it is read again when it changes. - takes CSV lines from standard input")
 	flags.StringVar(&adoptedID, "adopt-history", "", "also use the hours that were stored under other settings, whose `ID` \"meter status\" prints")
@@ -162,7 +182,10 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 // AddLearnerFlag adds --learner, which sets words to a program and its arguments, to command.
 func AddLearnerFlag(command *cobra.Command, words *[]string) {
 	command.Flags().Func("learner", "train with this `command`, which is split at spaces outside quotes; docs/learners.md has its protocol", func(text string) (err error) {
-		*words, err = external.ParseCommand(text)
+		// A child must work although the program was removed after the meter's start. Its flag precedes this one.
+		if *words, err = external.ParseCommand(text); *words != nil && isChildProcess(command.Flags()) {
+			return nil
+		}
 		return err
 	})
 }

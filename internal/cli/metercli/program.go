@@ -5,9 +5,14 @@ package metercli
 import (
 	"cmp"
 	"fmt"
+	"io"
+	"log/slog"
 	"os"
 	"strings"
 
+	"github.com/spf13/pflag"
+
+	"blindcohort/internal/meter/daemon"
 	"blindcohort/internal/meter/resident"
 	"blindcohort/internal/platform/secret"
 
@@ -26,7 +31,26 @@ func Run(arguments []string) int {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		return 1
 	}
-	return program.Run(root, arguments, rename)
+	exitCode := program.Run(root, arguments, rename)
+	if exitCode != 0 && command == root {
+		EraseSecretsAfterFailure(arguments)
+	}
+	return exitCode
+}
+
+// EraseSecretsAfterFailure erases the expired secrets of a meter whose command line is arguments. It parses only the flags
+// that it needs, because an invalid one may precede --state.
+func EraseSecretsAfterFailure(arguments []string) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	stateDirectory := flags.String("state", defaultStateDirectory, "")
+	flags.Bool(workerFlag, false, "")
+	flags.Bool(spoolerFlag, false, "")
+	_ = flags.Parse(arguments) // the command has reported the error
+	if !isChildProcess(flags) {
+		daemon.EraseExpiredSecrets(*stateDirectory, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	}
 }
 
 // RestartProcess executes the program again with the settings that the runtime reads at start-up, unless they

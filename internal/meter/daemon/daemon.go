@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"blindcohort/internal/crypto/pedersen"
@@ -41,7 +42,9 @@ type Options struct {
 	// SpoolerCommand, if not nil, is that of a process that copies standard input to the worker's readings file.
 	SpoolerCommand []string
 	// HasLearner means that the worker has a command with which it trains any model.
-	HasLearner   bool
+	HasLearner bool
+	// CheckLearner, if not nil, returns an error if that command cannot start.
+	CheckLearner func() error
 	ForecastPath string
 	Settings     Settings
 	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
@@ -60,6 +63,8 @@ type daemon struct {
 	health  *healthReporter
 	saved   protocol.RoundID // the round of the last receipt written
 	listed  protocol.RoundID // the last charged round whose outcome is saved
+
+	hasLearnerError atomic.Bool // in the last call of CheckLearner
 }
 
 // Run takes part in every round, and keeps the forecast current. Nothing about the readings makes it fail.
@@ -70,12 +75,28 @@ func Run(ctx context.Context, options *Options) error {
 	}
 	defer lock.Close()
 	if err = runLocked(ctx, options); err != nil {
-		// A meter may fail at every start for longer than its secrets are allowed to exist.
-		if err := meter.EraseExpiredSecrets(store.Directory(options.StateDirectory)); err != nil {
-			options.Logger.Warn("expired secrets may remain in the state directory", "error", err)
-		}
+		eraseExpiredSecretsLocked(options.StateDirectory, options.Logger)
 	}
 	return err
+}
+
+// EraseExpiredSecrets is for a meter that fails before [Run]. It has no effect if stateDirectory is not this user's, or if
+// a meter is running in it.
+func EraseExpiredSecrets(stateDirectory string, logger *slog.Logger) {
+	if CheckOwner(stateDirectory) != nil {
+		return
+	}
+	if lock, err := vfs.OS.Lock(stateDirectory); err == nil {
+		defer lock.Close()
+		eraseExpiredSecretsLocked(stateDirectory, logger)
+	}
+}
+
+// eraseExpiredSecretsLocked follows each failure, because a meter may fail at every start for longer than its secrets are allowed to exist.
+func eraseExpiredSecretsLocked(stateDirectory string, logger *slog.Logger) {
+	if err := meter.EraseExpiredSecrets(store.Directory(stateDirectory)); err != nil {
+		logger.Warn("expired secrets may remain in the state directory", "error", err)
+	}
 }
 
 func runLocked(ctx context.Context, options *Options) error {
@@ -113,7 +134,13 @@ func runLocked(ctx context.Context, options *Options) error {
 	ticker := newRefreshTicker(options.RefreshInterval)
 	defer ticker.Stop()
 	health := newHealthReporter(options.StateDirectory, options.Logger)
-	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C, onRefresh: spooler.replaceCrashedProcess}}
+	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
+	d.windows.onRefresh = func() {
+		if spooler.replaceCrashedProcess(); d.hasLearnerError.Load() {
+			d.checkLearner()
+		}
+	}
+	d.checkLearner()
 	d.windows.reportTraining, d.windows.check = d.saveTraining, newSettingsCheck(options, health.reportSettings)
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,

@@ -31,6 +31,7 @@ type health struct {
 	WorkerError   string    `json:"worker_error,omitempty"`
 	SettingsError string    `json:"settings_error,omitempty"`
 	ModelError    string    `json:"model_error,omitempty"`
+	LearnerError  string    `json:"learner_error,omitempty"`
 }
 
 // loadHealth returns the zero value for a file that is missing or that a power loss has damaged.
@@ -122,6 +123,11 @@ func (r *healthReporter) reportSettings(err error) {
 // reportModel records whether the meter can train the task's model.
 func (r *healthReporter) reportModel(err error) {
 	r.reportMisconfiguration(&r.current.ModelError, "it has a learner", err)
+}
+
+// reportLearner records whether the learner can start.
+func (r *healthReporter) reportLearner(err error) {
+	r.reportMisconfiguration(&r.current.LearnerError, "its learner can start", err)
 }
 
 func (r *healthReporter) reportMisconfiguration(problem *string, condition string, err error) {

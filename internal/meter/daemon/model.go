@@ -22,7 +22,24 @@ func (d *daemon) setBundle(task *policy.Task, bundle *protocol.Bundle) {
 	d.health.reportModel(d.checkModel())
 }
 
+// checkLearner records whether the learner, if there is one, can start.
+func (d *daemon) checkLearner() {
+	var err error
+	if d.CheckLearner != nil {
+		err = d.CheckLearner()
+	}
+	d.hasLearnerError.Store(err != nil)
+	d.health.reportLearner(err)
+}
+
 // isConfigured implements [meter.Config.IsConfigured].
-func (d *daemon) isConfigured(ctx context.Context) bool {
-	return d.checkModel() == nil && d.windows.isConfigured(ctx)
+func (d *daemon) isConfigured(ctx context.Context) (isConfigured, isKnown bool) {
+	if d.checkLearner(); d.hasLearnerError.Load() || d.checkModel() != nil {
+		return false, true
+	}
+	isConfigured = d.windows.isConfigured(ctx)
+	if isKnown = isConfigured || d.windows.check.hasFailed; !isKnown && ctx.Err() == nil {
+		d.Logger.Warn("the meter misses the round, because its worker has not checked the settings in time")
+	}
+	return isConfigured, isKnown
 }

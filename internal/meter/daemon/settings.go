@@ -24,6 +24,7 @@ type settingsCheck struct {
 
 	isPending, isUnsaved bool
 	isAnswered           bool // in the last window
+	hasFailed            bool // in the last window with an answer
 }
 
 func newSettingsCheck(options *Options, reportError func(err error)) settingsCheck {
@@ -40,7 +41,7 @@ func (c *settingsCheck) runIfPending(ctx context.Context, process workerProcess)
 		if c.isAnswered, err = process.CheckSettings(ctx); !c.isAnswered {
 			return err
 		}
-		c.isPending, c.isUnsaved = err != nil, err == nil
+		c.isPending, c.hasFailed, c.isUnsaved = err != nil, err != nil, err == nil
 		c.reportError(err)
 	}
 	if c.isUnsaved { // after an error, such as a full disk, the next window tries again

@@ -135,6 +135,7 @@ func (s *Status) addHealth(h health) {
 	s.addProblemIf(h.WorkerError != "", "worker_failed", "the meter can neither train nor forecast: "+h.WorkerError)
 	s.addProblemIf(h.SettingsError != "", string(meter.OutcomeMisconfigured), h.SettingsError)
 	s.addProblemIf(h.ModelError != "", string(meter.OutcomeMisconfigured), h.ModelError)
+	s.addProblemIf(h.LearnerError != "", string(meter.OutcomeMisconfigured), h.LearnerError)
 }
 
 // forecastProblemCodes are the problems that explain a missing forecast.

@@ -1,7 +1,7 @@
 // Package external runs the program of `meter --learner`: one process per round, which reads a [learner.Input] and writes an
 // update, both as JSON. docs/learners.md specifies them.
 //
-// The package handles plaintext readings and updates, so only the meter's worker may use it.
+// The package handles plaintext readings and updates, so only the meter's worker may use a [Runner].
 package external
 
 import (
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/learner"
 )
 
@@ -32,7 +34,8 @@ var (
 	quotedPattern = regexp.MustCompile(`"([^"]*)"|'([^']*)'`)
 )
 
-// ParseCommand splits text at the spaces outside quotes, and checks that its program exists.
+// ParseCommand splits text at the spaces outside quotes, and checks that its program exists. If it does not, the
+// result has the words and an [exec.Error].
 func ParseCommand(text string) ([]string, error) {
 	words := wordPattern.FindAllString(text, -1)
 	if len(words) == 0 || strings.TrimSpace(wordPattern.ReplaceAllString(text, "")) != "" {
@@ -43,6 +46,26 @@ func ParseCommand(text string) ([]string, error) {
 	}
 	_, err := exec.LookPath(words[0])
 	return words, err
+}
+
+// CheckStart returns an error if the kernel refuses to execute command, whatever the readings. The program gets no input, and is
+// killed as soon as it has started. Any process may call it.
+func CheckStart(command []string) error {
+	err := runConfined(0, func() error {
+		group, err := subprocess.NewGroup(command)
+		if err == nil {
+			group.Close()
+		}
+		return err
+	})
+	// A shortage may result from the worker's load, which depends on the readings.
+	if errno, _ := errors.AsType[syscall.Errno](err); errno == syscall.ENOMEM || errno.Temporary() {
+		return nil
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return fmt.Errorf("cannot execute --learner %s or its interpreter: %w", pathErr.Path, pathErr.Err)
+	}
+	return err
 }
 
 // Runner runs one learner at a time.
