@@ -26,7 +26,7 @@ func TestDeferredCheckInEndsAnHourAfterTheTimeOfItsRound(t *testing.T) {
 				return send(ctx, request)
 			}
 			lastCheckInTime = time.Now()
-			return client.Response{Status: http.StatusTooManyRequests, RetryAfter: time.Minute}, nil
+			return client.Response{Status: http.StatusTooManyRequests, ReturnDelay: time.Minute}, nil
 		}
 		f.publishPhase(1, protocol.PhaseCheckIn)
 		m, err := meter.New(config)
