@@ -56,4 +56,4 @@ Both kernels matched the library on 2,000 random scalars. In 20,000 pairs of the
 | The package's test of the norm bound had no halves, no measurements and no extreme single values | `TestEveryKindOfUploadKeepsBounds` |
 | The guarantee and the gate's limit did not name an exceeded `sampled_key_bound` | Both documents do |
 | A learner that passes its work to a service, as `docker run` does, computes outside the windows. The meter cannot prevent that | [learners.md](../docs/learners.md) states the limit |
-| `authority enroll` does not say that new meters stay out of a sampled task until the next one | None; privacy.md says so |
+| `authority enroll` does not say that new meters stay out of a sampled task until the next one | [It says so](bugs/enroll-omitted-the-sampled-task.md) |

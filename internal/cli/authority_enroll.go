@@ -47,6 +47,10 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 			fmt.Fprintf(command.OutOrStdout(), "The eligible ones serve on committees from task %d, which `authority task` signs next.\n",
 				credentials[0].FirstSequence)
 		}
+		if current != nil && current.Policy.IsSampled() {
+			fmt.Fprintf(command.OutOrStdout(), "Task %d samples its meters, and never selects one that was enrolled after it. The new meters take part once "+
+				"you sign the next task with `authority task`, and publish it.\n", current.Policy.Sequence)
+		}
 		refusingCount := 0
 		for index := range credentials {
 			if current != nil && current.CheckEnrollment(&credentials[index]) != nil {
