@@ -53,8 +53,8 @@ invalid uploads, and lost 30 key holders.
 ## A shard on old disks
 
 The eleven cases of [the previous check](promise-check-after-fixes.md#a-shard-on-old-disks) ran again, with four more restores within 150 ms of the seal.
-On 21a02f9, twelve rounds were refused and three were published with all 1,200 updates. Each following round was exact. `check` does not know of the
-restore, so it reports up to three things about a *refused* round:
+On 21a02f9, twelve rounds were refused and three were published with all 1,200 updates. Each following round was exact. `check` did not know of the
+restore, so it reported up to three things about a *refused* round. That is [fixed](bugs/checker-blames-right-refusal.md).
 
 - `completion`, because the round had enough receipts.
 - `inclusion`, which the previous check left unexplained. A verifier keeps the records that it fetched before the loss, and completes its range from the
