@@ -86,8 +86,9 @@ func runSimulation(command *cobra.Command, options simulate.Options, reportPath 
 		}
 	}
 	options.OnRound = func(round *report.Round) {
-		options.Logf("round %d %s in %.1f s: %d receipts from %d meters, %d of %d slots released",
-			round.Round, round.Outcome, round.DurationSeconds, round.ReceiptCount, round.SampledCount, round.CountReleased(), len(round.Slots))
+		options.Logf("round %d %s in %.1f s: %d receipts from %d meters, %d of %d slots released, %d meters charged without a receipt",
+			round.Round, round.Outcome, round.DurationSeconds, round.ReceiptCount, round.SampledCount, round.CountReleased(), len(round.Slots),
+			round.ChargedWithoutReceiptCount)
 	}
 	result, err := simulate.Run(command.Context(), options)
 	if err != nil {

@@ -5,7 +5,6 @@ package faultserver
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"blindcohort/internal/platform/sendqueue"
 	"blindcohort/internal/platform/vfs/faultfs"
 	"blindcohort/internal/server"
 	"blindcohort/internal/simulate/link"
@@ -179,10 +179,7 @@ type filteredListener struct {
 
 // SyscallConn implements [syscall.Conn], through which the server sets the options that its connections inherit.
 func (l *filteredListener) SyscallConn() (syscall.RawConn, error) {
-	if socket, ok := l.Listener.(syscall.Conn); ok {
-		return socket.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
+	return sendqueue.GetRawConnection(l.Listener)
 }
 
 func (l *filteredListener) Accept() (net.Conn, error) { return l.accept() }

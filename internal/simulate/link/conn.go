@@ -2,10 +2,12 @@ package link
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"blindcohort/internal/platform/sendqueue"
@@ -255,6 +257,14 @@ func (c *conn) Close() error { return c.closeTransport(net.ErrClosed) }
 func (c *conn) resetTransport() {
 	sendqueue.ResetOnClose(c.transport)
 	_ = c.closeTransport(ErrReset) // fails only if it is closed already
+}
+
+// SyscallConn exposes the transport's socket unless the link emulates a rate or an RTT, which the kernel's measurements would contradict.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if c.link.rtt > 0 || c.link.uplink.flow.Load() != nil || c.link.downlink.flow.Load() != nil {
+		return nil, errors.ErrUnsupported
+	}
+	return sendqueue.GetRawConnection(c.transport)
 }
 
 // SetKeepAliveConfig passes the option to the transport, if that has it.

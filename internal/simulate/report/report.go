@@ -76,6 +76,8 @@ type Round struct {
 	ResultCount   int     `json:"result_count,omitzero"`
 	ResultSeconds float64 `json:"result_s,omitzero"`
 	Receipts
+	// ChargedWithoutReceiptCount is the number of honest meters that spent privacy budget and have no receipt, eligible or not.
+	ChargedWithoutReceiptCount int `json:"charged_without_receipt_count"`
 	// MissedCounts holds the eligible meters without a receipt, by the result of [classifyMiss].
 	MissedCounts map[string]int `json:"missed_counts"`
 	// MissedCountsByLoad holds the same meters by load process. One large value points to a slow load machine.

@@ -171,6 +171,9 @@ func (c *roundCheck) countReceipts() {
 		if meter.HasEncrypted {
 			c.countUpload(&meter)
 		}
+		if meter.HasEncrypted && !meter.HasReceipt && meter.Dishonesty == "" {
+			r.ChargedWithoutReceiptCount++
+		}
 		if meter.HasReceipt {
 			c.receiptedMeters[meter.MeterID] = true
 			r.ReceiptCount++
@@ -270,6 +273,10 @@ func (c *roundCheck) checkPassCriteria() {
 	checkFraction("meters", r.Receipts, pass.MinReceiptFraction.GetValue(r.Round))
 	for index, link := range r.Links {
 		checkFraction("meters on "+link.Technology, link.Receipts, c.scenario.Links[index].MinReceiptFraction.GetValue(r.Round))
+	}
+	if limits := pass.MaxChargedWithoutReceiptFraction; len(limits) > 0 && float64(r.ChargedWithoutReceiptCount)/float64(max(r.RosterCount, 1)) > limits.GetValue(r.Round) {
+		c.addViolation("%d of the roster's %d meters were charged without a receipt, above max_charged_without_receipt_fraction %g",
+			r.ChargedWithoutReceiptCount, r.RosterCount, limits.GetValue(r.Round))
 	}
 	if limit := pass.MaxReceiptP99.Seconds(); limit > 0 && r.ReceiptP99Seconds > limit {
 		c.addViolation("the 99th percentile of the receipt wait is %.3f s, above max_receipt_p99_s %g", r.ReceiptP99Seconds, limit)

@@ -158,6 +158,8 @@ func (s *Scenario) readPass(t *table) {
 		MinPurity:            readValue(t, "min_purity", fractionType, 0),
 		MaxEpsilon:           readValue(t, "max_epsilon", positiveType, 0),
 		Delta:                readValue(t, "delta", newOpenNumberType(0, 1), s.Policy.Delta),
+
+		MaxChargedWithoutReceiptFraction: readPerRound(t, "max_charged_without_receipt_fraction", fractionType, s.RoundCount),
 	}
 	if t.hasKey("min_gap_closure") {
 		s.Pass.MinGapClosure = new(readValue(t, "min_gap_closure", newNumberType(-100, 100), 0))

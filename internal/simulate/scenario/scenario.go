@@ -239,6 +239,8 @@ type Pass struct {
 	MinPurity            float64
 	MaxEpsilon           float64
 	Delta                float64 // at which MaxEpsilon applies; always set
+
+	MaxChargedWithoutReceiptFraction PerRound[float64] // of the roster; 0 is a limit too
 }
 
 // FindGroup returns the index of the group with profile, or -1.
