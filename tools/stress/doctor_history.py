@@ -150,6 +150,53 @@ def misreport_outcome(driver: list[Record], load: list[Record]) -> None:
     edit_ledger_record(0, outcome="not_received")
 
 
+def charge_for_wrong_clock(driver: list[Record], load: list[Record]) -> None:
+    edit_ledger_record(0, outcome="wrong_clock")
+
+
+def charge_for_missed_round(driver: list[Record], load: list[Record]) -> None:
+    edit_ledger_record(0, outcome="missed")
+
+
+def report_unknown_without_charge(driver: list[Record], load: list[Record]) -> None:
+    edit_ledger_record(0, outcome="unknown", round=1)
+
+
+def remove_acknowledgments(driver: list[Record], load: list[Record]) -> None:
+    exchanges = [record for record in find_records(load, "exchange") if record["exchange"]["path"].endswith("/checkpoint")]
+    kept_ids = sorted({record.get("meter_id", 0) for record in exchanges})[:59]
+    for record in exchanges:
+        if record.get("meter_id", 0) not in kept_ids:
+            record["exchange"]["path"] += "-removed"
+
+
+def issue_receipt_at_once(driver: list[Record], load: list[Record]) -> None:
+    record = find_exchanges(load, "ciphertexts")[0]
+    record["time"] = record["exchange"]["start_time"]
+
+
+def deny_receipted_upload(driver: list[Record], load: list[Record]) -> None:
+    record = find_exchanges(load, "ciphertexts")[0]
+    load.append({**record, "exchange": {**record["exchange"], "status": 410}})
+
+
+def remove_round_end(driver: list[Record], load: list[Record]) -> None:
+    driver.remove(find_records(driver, "result")[-1])
+
+
+def remove_totals(driver: list[Record], load: list[Record]) -> None:
+    del find_records(driver, "result")[0]["result"]["totals"]
+
+
+def charge_without_receipts(driver: list[Record], load: list[Record]) -> None:
+    record, summary = find_records(load, "contribution")[0], find_records(driver, "result")[0]["result"]["summary"]
+    load += [{**record, "meter_id": 1_000_000 + index} for index in range(summary["roster_count"] * 3 // 100)]
+
+
+def abandon_without_receipts(driver: list[Record], load: list[Record]) -> None:
+    find_records(driver, "result")[0]["result"]["summary"].update(outcome="abandoned", receipt_count=0)
+
+
 def reuse_draw(driver: list[Record], load: list[Record]) -> None:
     record = find_records(load, "contribution")[-1]  # with a draw interval of 1 s, these two numbers have one draw
     load += [{**record, "round": (record["round"] & ~7) + offset} for offset in (801, 808)]
@@ -179,6 +226,16 @@ for alter, expected_check in [
     (omit_charges, "ledgers"),
     (add_charges, "ledgers"),
     (misreport_outcome, "outcomes"),
+    (charge_for_wrong_clock, "outcomes"),
+    (charge_for_missed_round, "outcomes"),
+    (report_unknown_without_charge, "outcomes"),
+    (remove_acknowledgments, "receipt-quorum"),
+    (issue_receipt_at_once, "receipt-quorum"),
+    (deny_receipted_upload, "denials"),
+    (remove_round_end, "history"),
+    (remove_totals, "history"),
+    (charge_without_receipts, "charges"),
+    (abandon_without_receipts, "summary"),
     (alter_total, "totals"),
     (count_update_twice, "totals"),
     (remove_receipt, "totals"),

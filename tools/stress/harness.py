@@ -4,6 +4,7 @@ Importing this module re-executes the script in a new network namespace. Each se
 script's namespace routes between them, so nftables can drop the packets of any single direction of any link."""
 
 import base64
+import contextlib
 import functools
 import gzip
 import http.client
@@ -19,7 +20,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
@@ -222,6 +223,23 @@ class Cluster:
         for server in servers:
             self.kill_server(server)
             self.wipe_witness(server)
+
+    @contextlib.contextmanager
+    def isolate_servers(self, servers: Collection[Server]) -> Iterator[None]:
+        """Drops all packets between servers and every other host, so that no FIN or reset arrives."""
+        others: list[Host] = [*(server for server in self.list_servers() if server not in servers), "clients"]
+        self.set_dropped_links(link for server in servers for other in others for link in ((server, other), (other, server)))
+        yield
+        self.set_dropped_links([])
+
+    @contextlib.contextmanager
+    def cut_power_silently(self, servers: Collection[Server]) -> Iterator[None]:
+        """Unlike after cut_power, the machines answer no packet until the context exits. It then starts the servers."""
+        with self.isolate_servers(servers):
+            self.cut_power(servers)
+            yield
+        for server in servers:
+            self.start_server(server)
 
     def restore_disk(self, server: Server, name: str) -> None:
         self.wipe_data(server)

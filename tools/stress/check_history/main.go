@@ -1,6 +1,6 @@
 // Command check_history checks a blindcohort history (docs/spec/history.md) against the five promises.
 //
-//	check_history [-verbose] HISTORY_DIRECTORY [SERVER_DIRECTORY ...]
+//	check_history [-verbose] [-max-unreceipted-fraction FRACTION] HISTORY_DIRECTORY [SERVER_DIRECTORY ...]
 //
 // If HISTORY_DIRECTORY has the coordinator's status as status.json, it must list no honest meter as faulty.
 // It imports only the standard library, and decodes messages from docs/spec/wire/messages.md. Every file under
@@ -42,6 +42,8 @@ type round struct {
 	messageTimes  map[string]map[uint32]time.Time // by kind and meter: the start of the first attempt
 	maxUpdateNorm float64
 	proofs        map[uint32]*proofLog
+	uploads       map[uint32]*uploadLog
+	checkpoints   map[uint32][]checkpointExchange // by key holder
 }
 
 type bundleContent struct {
@@ -80,7 +82,8 @@ func formatRound(id uint64) string { return fmt.Sprintf("%d.%d", id>>32, uint32(
 func getRound(id uint64) *round {
 	if rounds[id] == nil {
 		rounds[id] = &round{contributions: map[uint32]*contribution{}, receipts: map[uint32][]byte{}, sentHashes: map[uint32]string{},
-			messageTimes: map[string]map[uint32]time.Time{}, proofs: map[uint32]*proofLog{}}
+			messageTimes: map[string]map[uint32]time.Time{}, proofs: map[uint32]*proofLog{},
+			uploads: map[uint32]*uploadLog{}, checkpoints: map[uint32][]checkpointExchange{}}
 	}
 	return rounds[id]
 }
@@ -126,8 +129,9 @@ func main() {
 			taskPolicy = decodePolicy(r.result.Task)
 			checkRound(id, r, taskPolicy)
 		} else if len(r.receipts) > 0 {
-			evidence["rounds with receipts and no recorded end"]++
+			addViolation("history", "round %s has %d receipts and no recorded end", formatRound(id), len(r.receipts))
 		}
+		checkReceiptTimes(formatRound(id), r)
 		maxRho := 0.0
 		for meterID := range r.contributions {
 			if taskPolicy.noiseMultiplier > 0 {

@@ -110,6 +110,26 @@ func checkBundleContent(version uint64, hash []byte) {
 // hashOffsets has the distance from the ciphertext's hash to the end of each request that contains a record.
 var hashOffsets = map[string]int{"records": 96, "commitments": 96 + 132}
 
+func readUploadStep(r *record, id uint64, step string, isAnswered bool) {
+	exchange, current := r.Exchange, getRound(id)
+	upload, hashOffset := current.getUploadLog(r.MeterID), hashOffsets[step]
+	if step == "ciphertexts" {
+		keepEarliestTime(&upload.ciphertextTime, exchange.StartTime)
+	}
+	upload.isDenied = upload.isDenied || exchange.Status == 410 && exchange.Purpose == "" && step != "commitments"
+	if data := exchange.Request.Data; hashOffset > 0 && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > hashOffset {
+		hash := string(data[len(data)-hashOffset:][:32])
+		if known := current.sentHashes[r.MeterID]; known != "" && known != hash {
+			addViolation("budget", "meter %d sent two ciphertexts in round %s", r.MeterID, formatRound(id))
+		}
+		current.sentHashes[r.MeterID] = hash
+	}
+	if data := exchange.Response.Data; isAnswered && len(data) >= 109 && data[0] == 1 {
+		addReceipt(r.MeterID, data[1:109])
+		keepEarliestTime(&upload.receiptTime, r.Time)
+	}
+}
+
 func readExchange(r *record) {
 	exchange, segments := r.Exchange, strings.Split(r.Exchange.Path, "/")
 	isAnswered := exchange.Status == 200 && exchange.Error == ""
@@ -131,18 +151,11 @@ func readExchange(r *record) {
 	readProofStep(r, id, segments)
 	switch current := getRound(id); segments[4] {
 	case "records", "commitments", "ciphertexts":
-		hashOffset := hashOffsets[segments[4]]
-		if data := exchange.Request.Data; hashOffset > 0 && exchange.Purpose == "" && len(data) == exchange.Request.Size && len(data) > hashOffset {
-			hash := string(data[len(data)-hashOffset:][:32])
-			if known := current.sentHashes[r.MeterID]; known != "" && known != hash {
-				addViolation("budget", "meter %d sent two ciphertexts in round %s", r.MeterID, formatRound(id))
-			}
-			current.sentHashes[r.MeterID] = hash
-		}
-		if data := exchange.Response.Data; isAnswered && len(data) >= 109 && data[0] == 1 {
-			addReceipt(r.MeterID, data[1:109])
-		}
+		readUploadStep(r, id, segments[4], isAnswered)
 	case "messages":
+		if segments[5] == "checkpoint" {
+			current.checkpoints[r.MeterID] = append(current.checkpoints[r.MeterID], checkpointExchange{exchange.StartTime, r.Time, isAnswered})
+		}
 		if current.messageTimes[segments[5]] == nil {
 			current.messageTimes[segments[5]] = map[uint32]time.Time{}
 		}

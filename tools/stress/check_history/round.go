@@ -2,11 +2,14 @@ package main
 
 import (
 	"crypto/ed25519"
+	"flag"
 	"fmt"
 	"math"
 	"strings"
 	"time"
 )
+
+var maxUnreceiptedFraction = flag.Float64("max-unreceipted-fraction", 0.02, "share of a published round's roster that may be honest, charged and without a receipt")
 
 // noiseStatistics pools the released noise, normalized by the variance that the policy requires.
 var noiseStatistics struct{ squareSum, sampleCount, minPerMeterRatio float64 }
@@ -19,6 +22,11 @@ type roundCheck struct {
 	receipted              []*contribution
 	clipNorm, weightSum    float64
 	squareSum, sampleCount float64 // of the honest meters' noise
+}
+
+// mayHaveLostState reports whether the coordinator says that a group has lost the round's uploads or its outcome.
+func (r *round) mayHaveLostState() bool {
+	return r.result != nil && (r.result.Summary.Outcome == "unknown" || strings.Contains(r.result.Summary.Reason, "lost committed state"))
 }
 
 func checkRound(id uint64, r *round, taskPolicy policy) {
@@ -44,11 +52,17 @@ func checkRound(id uint64, r *round, taskPolicy policy) {
 	if summary.Outcome == "published" && summary.ReceiptCount != len(receipted) {
 		addViolation("totals", "round %s counts %d uploads, but meters hold %d receipts", name, summary.ReceiptCount, len(receipted))
 	}
+	if summary.Outcome == "published" && float64(unreceiptedCount) > *maxUnreceiptedFraction*float64(summary.RosterCount) {
+		addViolation("charges", "round %s charged %d of its roster of %d without a receipt, above -max-unreceipted-fraction %g", name, unreceiptedCount, summary.RosterCount, *maxUnreceiptedFraction)
+	}
 	checkModelTransition(id, summary.Outcome)
 	if summary.Outcome != "published" {
 		evidence["receipts without a result"] += len(receipted)
+		if summary.ReceiptCount < len(receipted) && !r.mayHaveLostState() {
+			addViolation("summary", "round %s is %s with %d uploads, but meters hold %d receipts", name, summary.Outcome, summary.ReceiptCount, len(receipted))
+		}
 	} else if len(r.result.Totals) == 0 {
-		evidence["published rounds whose totals the history lacks"]++
+		addViolation("history", "round %s is published, but the history lacks its totals", name)
 	}
 	(&roundCheck{round: r, name: name, taskPolicy: taskPolicy, receipted: receipted}).checkTotals()
 }

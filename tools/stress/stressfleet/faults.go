@@ -12,8 +12,10 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"blindcohort/internal/platform/sendqueue"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/identity"
@@ -57,6 +59,11 @@ func (b *requestBarrier) waitForRelease(ctx context.Context, step string, id ide
 type resettingConnection struct {
 	net.Conn
 	owner *simulatedMeter
+}
+
+// SyscallConn keeps the meter's socket measurements.
+func (c resettingConnection) SyscallConn() (syscall.RawConn, error) {
+	return sendqueue.GetRawConnection(c.Conn)
 }
 
 func (c resettingConnection) Write(data []byte) (int, error) {
