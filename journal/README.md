@@ -132,6 +132,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Load profiles](load-profiles.md) | Sum regression coefficients once a year | 7.1% of error for 0.2 MB; daily sums have 6.9% for 7 MB |
 | [Synthetic fleet](synthetic-fleet.md) | Generate each day from its own random stream | 140 µs per home instead of 1.5 GB per round |
 | [Profiles of short histories](profiles-of-short-histories.md) | Homes upload their gaps, and an unmeasured season is refused | With 90 days, the measured load is 100% instead of 47% of the truth |
+| [Profiles that are refused](profiles-that-are-refused.md) | Omit clipped groups, and scale no part of the fleet to the whole | A group had 61% or 265% of its true demand |
 | [Readings files](readings.md) | Use the whole file's evidence, and otherwise demand a flag | A misread file trains without any sign |
 | [Readings to hours](six-reader-rules.md) | Six fixed rules | 0 wrong hours in 2,000 files, against 2,997 for heuristics |
 
@@ -154,7 +155,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 
 | Subject | Entries |
 |---|---|
-| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md), [kernels and shared buffers](review-of-kernels-and-shared-buffers.md), [the round's flow](review-of-the-round-flow.md), [the meter's guards](review-of-meter-guards.md), [the spool and the readers](review-of-the-spool-and-readers.md), [the operator's fixes](review-of-operator-fixes.md) |
+| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md), [kernels and shared buffers](review-of-kernels-and-shared-buffers.md), [the round's flow](review-of-the-round-flow.md), [the meter's guards](review-of-meter-guards.md), [the spool and the readers](review-of-the-spool-and-readers.md), [the operator's fixes](review-of-operator-fixes.md), [the demand's fixes](review-of-demand-fixes.md) |
 | Proofs | [Uploads](upload-proof-review.md), [deals](deal-proof-review.md), [counts](count-proof-review.md) |
 | Promises | [With proofs](promise-check-with-proofs.md), [after fixes](promise-check-after-fixes.md), [with batch sums](promise-check-with-batch-sums.md), [with checkpoints](promise-check-with-key-holder-checkpoints.md), [with spread arrivals](promise-check-with-spread-arrivals.md), [with the early seal](promise-check-with-the-early-seal.md), [on real machines](machine-faults.md), [three fixes](fix-check.md), [simulated rounds](round-simulation.md), [the listed limits](review-of-limits.md) |
 | Separate machines | [Three servers](three-servers.md), [a whole fleet](scale.md), [the reference round](round-on-separate-machines.md) |

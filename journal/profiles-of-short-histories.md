@@ -40,6 +40,20 @@ In a fleet of all kinds, the mean of the measured days is within 1% of the truth
 that was 5.9%: the correction assumes that the homes with gaps are like the others of their group. The error grows with the distance from the measured season, for solar roofs to 13% or more after 11 to 14 days, so forecasts end after 7.
 Solar roofs with 90 days still miss 5% in that week, with a mean of 4.0% and up to 11.4% of their small net load.
 
+## Histories of different lengths
+
+The first estimate took every gap for whole segments, and gave all homes the supplement's direction of the longest gap. It now places a step inside a segment, and mixes the directions of all lengths.
+The cells are the worst day's error in percent, for a home that is linear in the heating degrees, over 13 starting seasons and without noise.
+
+| Estimate | All have 90 days | A quarter has 60 | A quarter has 15 | Evenly from 20 to 365 |
+|---|---|---|---|---|
+| Whole segments, one direction | 3.9 | 7.4 | 35.0 | 65.5 |
+| Least squares on the coefficients and the supplement, with steps | 34.4 | 3.5 | 6.1 | 9.7 |
+| **Steps, and mixed directions** | 9.3 | 2.0 | 7.1 | 4.7 |
+
+With 90 days, the steps add about six days to those that have a forecast, and 4 of 1,330 days exceed 5%. Histories of 15 to 43 days erred by 27 to 120%, so a forecast needs 15% of the period.
+A group with an unmeasured season gets no forecast beyond half of the range that it has seen of frost or heat, which lowered the worst such day from 47 to 21%. The least squares did not improve solar roofs.
+
 ## Cost
 
 With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%, and the four full fleets have 7.0, 7.1, 7.1 and 7.4%, with every group within its limit. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.

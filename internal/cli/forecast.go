@@ -26,6 +26,7 @@ type forecastOptions struct {
 	holidays               calendar.Holidays
 	date                   weather.Date
 	zone                   *time.Location
+	allowsPartial          bool
 }
 
 func newForecastCommand() *cobra.Command {
@@ -48,9 +49,14 @@ and this command divides it among the groups.`,
 	flags.StringVar(&options.totalPath, "total", "", "a CSV `file` with the columns timestamp and kwh: your forecast of all homes' sum, to which the groups are scaled")
 	holidaysPath := flags.String("holidays", "", holidaysUsage+" (default: those of the task)")
 	metercli.AddTimeZoneFlag(command, &options.zone, "the homes' IANA time `zone`; without it, all timestamps are local time without an offset")
-	setBackupAction(command, "load profiles", func(backup *control.Backup) error {
-		measured, err := loadProfiles(backup, command.ErrOrStderr())
+	flags.BoolVar(&options.allowsPartial, "allow-partial", false, "use the latest measurement even if its groups have only a part of the homes")
+	command.MarkFlagsMutuallyExclusive("allow-partial", "total")
+	setBackupAction(addFullHistoriesFlag(command), "load profiles", func(backup *control.Backup) error {
+		measured, err := options.selectProfiles(backup, command.ErrOrStderr())
 		if err != nil {
+			return err
+		}
+		if err := checkProfiles(command, measured); err != nil {
 			return err
 		}
 		if options.holidays, err = loadHolidays(*holidaysPath); err != nil {
@@ -67,6 +73,22 @@ and this command divides it among the groups.`,
 		return err
 	})
 	return command
+}
+
+// selectProfiles returns results whose groups cover the fleet, unless allowsPartial is set.
+func (o *forecastOptions) selectProfiles(backup *control.Backup, warnings io.Writer) (operator.Profiles, error) {
+	latest, err := operator.NewProfiles(backup)
+	if o.allowsPartial || err == nil && latest.CoversFleet() {
+		return latest, err
+	}
+	earlier, err := operator.FindFleetProfiles(backup)
+	if err != nil {
+		return earlier, err
+	} else if !earlier.CoversFleet() {
+		return earlier, fmt.Errorf("no measurement covers the fleet. %s Pass --allow-partial, without --total, for the demand of those groups alone", earlier.DescribeSource())
+	}
+	fmt.Fprintf(warnings, "Warning: the latest measurement does not cover the fleet, so the forecast has the groups of that of %s.\n", earlier.Record.GetStartTime().Format(time.DateOnly))
+	return earlier, nil
 }
 
 func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io.Writer) ([]byte, error) {

@@ -42,18 +42,15 @@ the earlier flags. Once a round has results, only --home-count and --round-count
 	flags.IntVar(&options.DayCount, "day-count", 0, fmt.Sprintf("the number of days that homes fit (default %d)", profiles.DefaultDayCount))
 	flags.Var((*dateValue)(&options.LastDay), "last-day", "the last of those days (default: yesterday, or the published weather's last day if that is earlier)")
 	flags.BoolVar(&options.AllowsUntrained, "allow-untrained", false, "measure although no round has trained the groups")
+	flags.BoolVar(&options.AllowsNoWeather, "allow-no-weather", false, "measure although no weather is published, so that the profiles depend only on the calendar")
 	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		for _, name := range []string{"round-count", "home-count", "mean-load", "day-count"} {
 			if value, _ := strconv.ParseFloat(flags.Lookup(name).Value.String(), 64); flags.Changed(name) && !(value > 0) {
 				return fmt.Errorf("--%s is %v, expected a positive number", name, value)
 			}
 		}
-		report, err := client.StartMeasurement(ctx, options)
-		if err != nil {
+		if err := client.StartMeasurement(ctx, options); err != nil {
 			return err
-		}
-		if report.Weather == nil && !report.IsMeasuring() {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning: no weather is published, so a new measurement depends only on the calendar.")
 		}
 		if err := followMeasurement(command, connection, client); err != nil {
 			return err

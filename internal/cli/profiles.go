@@ -25,18 +25,28 @@ type profileReport[T any] struct {
 	UploadCount      int       `json:"upload_count"`
 	ReleasedFraction float64   `json:"released_fraction"`
 	HomeCount        int       `json:"home_count"`
+	CoversFleet      bool      `json:"covers_fleet"`
 	Groups           []T       `json:"groups"`
 }
 
-// loadProfiles returns the latest results of backup, and prints their warnings.
-func loadProfiles(backup *control.Backup, warnings io.Writer) (operator.Profiles, error) {
-	measured, err := operator.NewProfiles(backup)
-	if err == nil {
-		for _, warning := range measured.ListWarnings() {
-			fmt.Fprintf(warnings, "Warning: %s.\n", warning)
-		}
+const fullHistoriesFlag = "assume-full-histories"
+
+func addFullHistoriesFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(fullHistoriesFlag, false, "use an earlier release's measurement although its seasons suggest that the homes had short histories")
+	return command
+}
+
+// checkProfiles prints the warnings of measured. If command has fullHistoriesFlag, it refuses the short histories of an earlier release.
+func checkProfiles(command *cobra.Command, measured operator.Profiles) error {
+	if isAssumed, err := command.Flags().GetBool(fullHistoriesFlag); err == nil && !isAssumed && measured.Record.IsVersion1 && measured.HasImplausibleSeasons() {
+		return fmt.Errorf("an earlier release started the measurement of %s, and counted a home's days without readings as days without load. Its seasons suggest "+
+			"that many homes had short histories: measure again from %s, or pass --%s if they had readings from %s on",
+			measured.Record.GetStartTime().Format(time.DateOnly), measured.Record.GetExpiryTime().Format(time.DateOnly), fullHistoriesFlag, measured.GetFirstDay())
 	}
-	return measured, err
+	for _, warning := range measured.ListWarnings() {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
+	}
+	return nil
 }
 
 // setReportAction makes command print one row per group, as JSON or with printTable.
@@ -44,8 +54,11 @@ func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRow
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	var connection *operatorConnection
 	connection = setBackupAction(command, "load profiles", func(backup *control.Backup) error {
-		m, err := loadProfiles(backup, command.ErrOrStderr())
+		m, err := operator.NewProfiles(backup)
 		if err != nil {
+			return err
+		}
+		if err := checkProfiles(command, m); err != nil {
 			return err
 		}
 		if publishesPlots && !command.Flags().Changed("backup") {
@@ -59,7 +72,7 @@ func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRow
 		if *isJSON {
 			return program.PrintJSON(command.OutOrStdout(), profileReport[T]{
 				m.Record.GetStartTime(), m.GetFirstDay().String(), m.LastDay.String(), len(m.Record.Rounds), m.Record.CountReceipts(),
-				min(m.ComputeMeasuredShare(), 1), m.HomeCount, listRows(m.Estimate),
+				min(m.ComputeMeasuredShare(), 1), m.HomeCount, m.CoversFleet(), listRows(m.Estimate),
 			})
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s\n\n", m.DescribeSource())
@@ -69,7 +82,7 @@ func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRow
 }
 
 func newGroupsCommand() *cobra.Command {
-	return setReportAction(&cobra.Command{
+	return setReportAction(addFullHistoriesFlag(&cobra.Command{
 		Use:   "groups",
 		Short: "Describe each group's size, daily shape and response to weather",
 		Long: `Describe the mean home of each group that "operator measure" has released. The figures are noised,
@@ -77,7 +90,7 @@ and say nothing about which homes are in a group. On a cluster, it also draws mi
 		Example: `  blindcohort groups --cluster cluster
   blindcohort groups --backup models.backup --json`,
 		Args: cobra.NoArgs,
-	}, true, (*profiles.Estimate).DescribeGroups, printGroups)
+	}), true, (*profiles.Estimate).DescribeGroups, printGroups)
 }
 
 func printGroups(output io.Writer, groups []profiles.Description) error {

@@ -23,10 +23,12 @@ type MeasureOptions struct {
 	MeanLoadKW                      float64
 	// AllowsUntrained permits a measurement although no round has trained the models that define the groups.
 	AllowsUntrained bool
+	// AllowsNoWeather permits profiles that depend only on the calendar.
+	AllowsNoWeather bool
 }
 
-// StartMeasurement starts a measurement of the load profiles, or continues this year's. It returns the status that it started from.
-func (c *Client) StartMeasurement(ctx context.Context, options MeasureOptions) (*overview.Report, error) {
+// StartMeasurement starts a measurement of the load profiles, or continues this year's.
+func (c *Client) StartMeasurement(ctx context.Context, options MeasureOptions) error {
 	report, err := c.waitForReport(ctx, 1, func(report *overview.Report) error {
 		if len(report.QueuedChanges) > 0 && !report.IsMeasuring() {
 			return errors.New("queued changes must be published first, which happens when the open round ends")
@@ -34,16 +36,16 @@ func (c *Client) StartMeasurement(ctx context.Context, options MeasureOptions) (
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if report.Policy == nil || report.Policy.ProfileYears == 0 {
-		return nil, errors.New(control.NoProfileBudgetRemedy)
+		return errors.New(control.NoProfileBudgetRemedy)
 	}
 	backup, err := c.GetBackup(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return report, c.CallCoordinator(ctx, func(coordinator control.Group) error {
+	return c.CallCoordinator(ctx, func(coordinator control.Group) error {
 		publicData, err := coordinator.GetPublicData(ctx)
 		if err != nil {
 			return err
@@ -97,11 +99,23 @@ func (o MeasureOptions) newRequest(status *control.Status, backup *control.Backu
 		if err := parameters.CheckPeriod(series, today); err != nil {
 			return nil, err
 		}
-		if status.Policy.Recipe.SlotCount > 1 && backup.Optimizer.CountTrainedSteps() == 0 && len(backup.Ancestors) == 0 && !o.AllowsUntrained && last.StartUnix == 0 {
-			return nil, errors.New("no round has trained the groups yet, and each home can upload only once a year: train them first, or pass --allow-untrained")
+		if err := o.checkWeatherAndGroups(status, backup, series, last); err != nil {
+			return nil, err
 		}
 	}
 	return request, nil
+}
+
+// checkWeatherAndGroups refuses a measurement without weather or trained groups, unless o permits that, or the request of last has.
+func (o MeasureOptions) checkWeatherAndGroups(status *control.Status, backup *control.Backup, series *weather.Series, last *measurement.Record) error {
+	if series.GetCoverage().DayCount == 0 && !o.AllowsNoWeather && (last.StartUnix == 0 || len(last.PublicData) > 0) {
+		return errors.New("no weather is published, and each home can upload only once a year: publish the archived forecasts with " +
+			"`blindcohort operator weather WEATHER_FILE`, or pass --allow-no-weather if the homes' load does not depend on the weather")
+	}
+	if status.Policy.Recipe.SlotCount > 1 && backup.Optimizer.CountTrainedSteps() == 0 && len(backup.Ancestors) == 0 && !o.AllowsUntrained && last.StartUnix == 0 {
+		return errors.New("no round has trained the groups yet, and each home can upload only once a year: train them first, or pass --allow-untrained")
+	}
+	return nil
 }
 
 // hasDefaultLastDay reports whether the operator left the end of the period to the start of record.

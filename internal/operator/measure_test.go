@@ -68,3 +68,15 @@ func TestMeasureRefusesWhatCannotBeRight(t *testing.T) {
 		}
 	}
 }
+
+func TestMeasureWithoutWeatherNeedsItsFlagOnce(t *testing.T) {
+	status, backup, _ := newUntrainedCluster(t, 1)
+	if _, err := (MeasureOptions{}).newRequest(status, backup, nil, measurementStart); !strings.Contains(fmt.Sprint(err), "--allow-no-weather") {
+		t.Errorf("the error is %v, expected one that names --allow-no-weather", err)
+	}
+	request, err := MeasureOptions{AllowsNoWeather: true}.newRequest(status, backup, nil, measurementStart)
+	releasedtest.Check(t, err)
+	backup.Measurements = []measurement.Record{request.Record}
+	_, err = MeasureOptions{}.newRequest(status, backup, nil, measurementStart)
+	releasedtest.Check(t, err)
+}

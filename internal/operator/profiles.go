@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"blindcohort/internal/forecasting/profiles"
@@ -25,7 +26,20 @@ func NewProfiles(backup *control.Backup) (p Profiles, err error) {
 		p.HasEarlierGroups = !control.HasGroups(p.Record, &backup.Optimizer)
 		p.Estimate, err = profiles.NewEstimate(p.Record)
 	}
+	if err == nil && len(p.ListClippedGroups()) > 0 && p.CountCoveredHomes() == 0 {
+		err = fmt.Errorf("the measurement of %s has no usable group.%s", p.Record.GetStartTime().Format(time.DateOnly), strings.TrimSuffix(p.DescribeOmissions(), "."))
+	}
 	return p, err
+}
+
+// FindFleetProfiles returns the latest results of backup whose groups cover the fleet, or else the latest results.
+func FindFleetProfiles(backup *control.Backup) (Profiles, error) {
+	for earlier := *backup; len(earlier.Measurements) > 0; earlier.Measurements = earlier.Measurements[:len(earlier.Measurements)-1] {
+		if p, err := NewProfiles(&earlier); err == nil && p.CoversFleet() {
+			return p, nil
+		}
+	}
+	return NewProfiles(backup)
 }
 
 // DescribeSource says what the profiles were measured on.
@@ -36,7 +50,19 @@ func (p Profiles) DescribeSource() string {
 	}
 	return fmt.Sprintf("The measurement of %s covers %s to %s. It has %d uploads (rounds: %d), %.0f%% of them in released groups, and is scaled to %d homes.%s",
 		p.Record.GetStartTime().Format(time.DateOnly), p.GetFirstDay(), p.LastDay, p.Record.CountReceipts(), len(p.Record.Rounds),
-		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount, coverage)
+		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount, p.DescribeOmissions()+coverage)
+}
+
+// DescribeOmissions returns sentences about the homes that no group includes, each after a space. It is empty if there are none.
+func (p Profiles) DescribeOmissions() (text string) {
+	if !p.CoversFleet() {
+		text = fmt.Sprintf(" Its groups have only %d of the %d homes.", p.CountCoveredHomes(), p.HomeCount)
+	}
+	if slotIndexes := p.ListClippedGroups(); len(slotIndexes) > 0 {
+		text += fmt.Sprintf(" The groups %v are omitted, because their load is far above --mean-load %v and was clipped. "+
+			"A further round can correct that, if enough homes have yet to upload.", slotIndexes, p.MeanLoadKW)
+	}
+	return text
 }
 
 // ListWarnings returns what a reader of the profiles must know.

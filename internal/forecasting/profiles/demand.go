@@ -17,6 +17,8 @@ const (
 	maxSeasonDistance = 7
 	// maxClampedCelsius is the most by which a forecast's temperature may exceed the range that [maxExtrapolation] permits.
 	maxClampedCelsius = 3
+	// minMeasuredFraction of the period must be measured for a forecast. On fewer days, the ridge penalties suppress the responses.
+	minMeasuredFraction = 0.15
 )
 
 // ErrNotMeasured means that a day is too unlike the measured ones for a forecast.
@@ -60,7 +62,7 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 	regressors := e.basis.computeRegressors(&day)
 	for slotIndex, homeCount := range e.listReleasedGroups {
 		g := &e.groups[slotIndex]
-		gap, err := e.basis.checkCoverage(&g.gaps, &day)
+		gap, err := e.basis.checkCoverage(g.dayGaps, &day)
 		if err != nil {
 			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
 		}
@@ -81,12 +83,18 @@ func measureSeasonDistance(a, b weather.Date) weather.Date {
 	return min(distance, yearDayCount-distance)
 }
 
+func (b *basis) computeMinDayCount() int { return int(minMeasuredFraction * float64(len(b.days))) }
+
 // checkCoverage returns the gap of the measured day whose season is nearest to that of day, or an error if the measured days
 // lack its season or its temperature.
-func (b *basis) checkCoverage(groupGaps *gaps, day *conditions) (gap float64, err error) {
+func (b *basis) checkCoverage(dayGaps []float64, day *conditions) (gap float64, err error) {
+	measuredDays := b.listMeasuredDays(dayGaps)
+	if minCount := b.computeMinDayCount(); len(measuredDays) < minCount {
+		return 0, fmt.Errorf("most homes have readings on only %d days, and their response to the weather needs %d", len(measuredDays), minCount)
+	}
 	minDistance, coldestC, warmestC := weather.Date(yearDayCount), float32(heatingCelsius), float32(coolingCelsius)
 	for index := range b.days {
-		measured, measuredGap := &b.days[index], groupGaps[b.findSegment(index)]
+		measured, measuredGap := &b.days[index], dayGaps[index]
 		if measuredGap > maxGap {
 			continue
 		}
@@ -97,10 +105,15 @@ func (b *basis) checkCoverage(groupGaps *gaps, day *conditions) (gap float64, er
 	}
 	if minDistance > maxSeasonDistance {
 		return 0, fmt.Errorf("most homes have no readings within %d days of that season; the measured days are %s",
-			maxSeasonDistance, formatPeriods(b.listMeasuredDays(groupGaps)))
+			maxSeasonDistance, formatPeriods(measuredDays))
 	}
-	lowestC := coldestC - maxExtrapolation*(heatingCelsius-coldestC) - maxClampedCelsius
-	highestC := warmestC + maxExtrapolation*(warmestC-coolingCelsius) + maxClampedCelsius
+	lowestC, highestC := coldestC-maxExtrapolation*(heatingCelsius-coldestC), warmestC+maxExtrapolation*(warmestC-coolingCelsius)
+	if len(measuredDays) == len(b.days) {
+		lowestC, highestC = lowestC-maxClampedCelsius, highestC+maxClampedCelsius
+	} else { // The penalties suppress a slope that the homes have hardly seen, such as that of frost.
+		frostC := min(coldestC, frostCelsius)
+		lowestC = max(lowestC, frostC-maxExtrapolation*(frostCelsius-frostC))
+	}
 	if b.hasWeather && (day.TemperatureC < lowestC || day.TemperatureC > highestC) {
 		return 0, fmt.Errorf("the measured days permit a mean temperature from %.1f to %.1f °C, and the day has %.1f °C", lowestC, highestC, day.TemperatureC)
 	}

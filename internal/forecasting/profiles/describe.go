@@ -42,7 +42,7 @@ type Description struct {
 // DescribeGroups returns a description of each released group.
 func (e *Estimate) DescribeGroups() (descriptions []Description) {
 	for slotIndex, homeCount := range e.listReleasedGroups {
-		profile, days := &e.groups[slotIndex].profile, e.basis.listMeasuredDays(&e.groups[slotIndex].gaps)
+		profile, days := &e.groups[slotIndex].profile, e.basis.listMeasuredDays(e.groups[slotIndex].dayGaps)
 		d := Description{Group: slotIndex, HomeCount: int(math.Round(homeCount)), DayCount: len(days), Periods: formatPeriods(days), Shape: e.basis.computeMeanLoad(profile, days)}
 		slices.SortStableFunc(days, func(a, b conditions) int { return cmp.Compare(a.TemperatureC, b.TemperatureC) })
 		d.NoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], days)
@@ -52,6 +52,8 @@ func (e *Estimate) DescribeGroups() (descriptions []Description) {
 			coldDays, warmDays := days[:quarter], days[len(days)-quarter:]
 			d.ColdShape, d.WarmShape = e.basis.computeMeanLoad(profile, coldDays), e.basis.computeMeanLoad(profile, warmDays)
 			d.ColdNoiseSD, d.WarmNoiseSD = e.computeMeanNoiseSD(&e.groups[slotIndex], coldDays), e.computeMeanNoiseSD(&e.groups[slotIndex], warmDays)
+		}
+		if e.basis.hasWeather && len(days) >= e.basis.computeMinDayCount() {
 			d.Heating, d.Cooling = e.basis.computeResponse(profile, days, lowerTemperature), e.basis.computeResponse(profile, days, raiseTemperature)
 			d.Sunshine = e.basis.computeResponse(profile, days, raiseIrradiance)
 		}
@@ -141,7 +143,7 @@ func changeToSunday(day *conditions) float64 {
 func (e *Estimate) CountMeasuredDays() (dayCount int, isPartial bool) {
 	dayCount = len(e.basis.days)
 	for slotIndex := range e.listReleasedGroups {
-		dayCount = min(dayCount, len(e.basis.listMeasuredDays(&e.groups[slotIndex].gaps)))
+		dayCount = min(dayCount, len(e.basis.listMeasuredDays(e.groups[slotIndex].dayGaps)))
 	}
 	return dayCount, dayCount < len(e.basis.days)
 }

@@ -22,14 +22,16 @@ type Estimate struct {
 	Parameters
 	basis *basis
 	// groups has one entry per slot, or none before the first round.
-	groups []group
+	groups       []group
+	refusedShare float64 // see [Estimate.estimateRefusedShare]
 }
 
 // group pools the rounds that have released one slot.
 type group struct {
-	profile  coefficients // after shrinkage
-	clipNorm float64      // for the next round
-	gaps     gaps
+	profile   coefficients // after shrinkage
+	clipNorm  float64      // for the next round
+	isClipped bool         // see [isMeanClipped]
+	dayGaps   []float64    // see [basis.listDayGaps]
 
 	// The responses of these two are multiplied by responseScale.
 	scaledProfile, weightedSum coefficients
@@ -63,11 +65,19 @@ func NewEstimate(record *measurement.Record) (*Estimate, error) {
 			}
 			if len(slot.Mean) > 0 {
 				roundGaps := estimateGaps(record.Rounds[roundIndex:][:1], index)
-				e.addRound(&e.groups[index], &round, slot, &roundGaps)
-				e.groups[index].gaps = estimateGaps(record.Rounds[:roundIndex+1], index)
+				g := &e.groups[index]
+				// A later round has the clip norm of the group's own load, so only the noise of a small group brings its mean near that.
+				isClipped := (g.sizeSum == 0 || g.isClipped) && isMeanClipped(slot, round.NoiseSigma)
+				if g.isClipped && !record.IsVersion1 { // Its profile remains the origin of this round's deviations, but is not pooled.
+					g.weightedSum, g.precision, g.sizePrecision, g.isClipped = coefficients{}, 0, 0, false
+				}
+				e.addRound(g, &round, slot, &roundGaps)
+				g.isClipped = g.isClipped || isClipped
+				g.dayGaps = e.basis.listDayGaps(new(estimateGaps(record.Rounds[:roundIndex+1], index)))
 			}
 		}
 	}
+	e.refusedShare = e.estimateRefusedShare(record.Rounds)
 	return e, nil
 }
 
@@ -95,11 +105,11 @@ func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement
 	for hour, value := range slot.Mean[min(supplementOffset, len(slot.Mean)):] {
 		supplement[hour] = kWhPerValue * float64(value) / responseScale
 	}
-	e.basis.correctForGaps(&deviation, &supplement, roundGaps)
+	e.basis.correctForGaps(&deviation, &supplement, e.basis.listDayGaps(roundGaps))
 	deviation.scaleResponses(responseScale)
 	g.weightedSum.addScaled(&g.scaledProfile, weight)
 	g.weightedSum.addScaled(&deviation, weight)
-	if g.precision > 0 {
+	if g.sizeSum > 0 {
 		g.sizePrecision += weight
 	}
 	g.precision += weight
@@ -141,11 +151,11 @@ func (e *Estimate) ComputeMeasuredShare() (share float64) {
 	return share
 }
 
-// listReleasedGroups yields each released group's slot and its homes, which are scaled to add up to HomeCount.
+// listReleasedGroups yields each released group's slot and its homes. Those add up to HomeCount if [Estimate.CoversFleet].
 func (e *Estimate) listReleasedGroups(yield func(slotIndex int, homeCount float64) bool) {
-	measuredShare := e.ComputeMeasuredShare()
+	totalShare := e.ComputeMeasuredShare() + e.refusedShare
 	for index := range e.groups {
-		if share := e.groups[index].computeShare(); share > 0 && !yield(index, share/measuredShare*float64(e.HomeCount)) {
+		if share := e.groups[index].computeShare(); share > 0 && !e.groups[index].isClipped && !yield(index, share/totalShare*float64(e.HomeCount)) {
 			return
 		}
 	}

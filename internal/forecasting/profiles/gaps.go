@@ -17,10 +17,8 @@ const (
 	// gapAmplitude is the uploaded value for a segment without readings. It comes out of the norm of the coefficients, so a home
 	// with all readings pays nothing for it.
 	gapAmplitude = 0.15
-	// maxGap is the largest gap of a measured segment. Correcting it doubles the noise there.
+	// maxGap is the largest gap of a measured day.
 	maxGap = 0.5
-	// correctionStepCount steps leave maxGap to the power of that count of the bias.
-	correctionStepCount = 8
 	// A round's gap counts from fleetGapSigmas standard deviations of its noise on. A group has its own if that is
 	// groupGapSigmas of them away from the fleet's.
 	fleetGapSigmas, groupGapSigmas = 2, 4
@@ -49,7 +47,7 @@ func computePenalties(missingFraction, heatingPenalty float64) *vector {
 	return &penalties
 }
 
-// estimateGaps returns the mean gaps of a slot's homes in rounds, beyond the gap that all segments have. Homes interpolate over that one.
+// estimateGaps returns the mean gaps of a slot's homes in rounds.
 func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
 	var own, fleet gapSum
 	for _, round := range rounds {
@@ -64,22 +62,24 @@ func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
 	}
 	for segment := range result {
 		fleetGap, fleetSigma := fleet.computeMean(segment)
-		if fleetGap < fleetGapSigmas*fleetSigma {
-			fleetGap = 0
-		}
+		fleetGap = roundGap(fleetGap, fleetGapSigmas*fleetSigma)
 		gap, sigma := own.computeMean(segment)
 		if math.Abs(gap-fleetGap) < groupGapSigmas*sigma {
 			gap = fleetGap
+		} else {
+			gap = roundGap(gap, fleetGapSigmas*sigma)
 		}
-		result[segment] = min(max(gap, 0), 1)
-	}
-	common := slices.Min(result[:])
-	for segment, gap := range result {
-		if result[segment] = 0; gap > common {
-			result[segment] = (gap - common) / (1 - common)
-		}
+		result[segment] = gap
 	}
 	return result
+}
+
+// roundGap returns 0 or 1 if gap is within tolerance of the nearer one or beyond it, and otherwise gap.
+func roundGap(gap, tolerance float64) float64 {
+	if min(gap, 1-gap) < tolerance {
+		return math.Round(min(max(gap, 0), 1))
+	}
+	return gap
 }
 
 // gapSum pools the uploaded gaps of released slots.
@@ -101,61 +101,9 @@ func (s *gapSum) computeMean(segment int) (gap, noiseSigma float64) {
 	return s.sums[segment] / (gapAmplitude * s.size), math.Sqrt(s.variance) / (gapAmplitude * s.size)
 }
 
-// gapClass is the share of a group's homes that lack the same segments, with the matrices of their fit.
-type gapClass struct {
-	share     float64
-	penalties *vector
-	factors   [hourCount]matrix
-}
-
-// newGapClass returns the class of the homes that lack the segments with a gap of at least minGap.
-func (b *basis) newGapClass(groupGaps *gaps, minGap, heatingPenalty float64) (class gapClass) {
-	for hour := range class.factors {
-		class.factors[hour] = newIdentityMatrix()
-	}
-	missingCount := 0
-	for index := range b.days {
-		if groupGaps[b.findSegment(index)] >= minGap {
-			missingCount++
-			for hour := range class.factors {
-				class.factors[hour].addOuterProduct(&b.regressors[index][hour], -1/float64(len(b.days)))
-			}
-		}
-	}
-	class.penalties = computePenalties(float64(missingCount)/float64(len(b.days)), heatingPenalty)
-	for hour := range class.factors {
-		class.factors[hour].factorize(class.penalties)
-	}
-	return class
-}
-
-// listGapClasses assumes that a home which lacks a segment also lacks all segments with a larger gap, as histories of
-// different lengths do. It omits the homes that lack only unmeasured segments.
-func (b *basis) listGapClasses(groupGaps *gaps, heatingPenalty float64) (classes []gapClass) {
-	previous := 0.0
-	for _, gap := range slices.Compact(slices.Sorted(slices.Values(groupGaps[:]))) {
-		if gap > 0 && gap <= maxGap {
-			class := b.newGapClass(groupGaps, gap, heatingPenalty)
-			class.share, previous = gap-previous, gap
-			classes = append(classes, class)
-		}
-	}
-	return classes
-}
-
 // heatingSupplement has, for each hour, the signed distance from a home's fit to the one with weakHeatingPenalty. The latter is better in
 // the home's own season, and worse in others. The distance has a direction that depends only on the home's gaps.
 type heatingSupplement [hourCount]float64
-
-// addSupplement moves deviation to the mean of the fits with weakHeatingPenalty, in the direction of the homes that have the measured days.
-func (b *basis) addSupplement(deviation *coefficients, supplement *heatingSupplement, groupGaps *gaps) {
-	class := b.newGapClass(groupGaps, math.Nextafter(maxGap, 1), responsePenalty)
-	for hour, distance := range supplement {
-		direction := vector{heatingIndex: 1}
-		class.factors[hour].solve(&direction)
-		deviation[hour].addScaled(&direction, distance/math.Sqrt(direction.computeDot(&direction)))
-	}
-}
 
 // fitHour replaces the right side of a home's regression by its solution, and returns that hour of its [heatingSupplement].
 func fitHour(gram *matrix, rightSide *vector, missingFraction float64) (distance float64) {
@@ -168,35 +116,51 @@ func fitHour(gram *matrix, rightSide *vector, missingFraction float64) (distance
 	return math.Copysign(math.Sqrt(difference.computeDot(&difference)), difference[heatingIndex])
 }
 
-// correctForGaps replaces a group's mean deviation by the one that its homes would have uploaded without their gaps. A home
-// with the Gram matrix G and the penalties P uploads d - inverse(G+P)*P*d instead of its true deviation d.
-func (b *basis) correctForGaps(deviation *coefficients, supplement *heatingSupplement, groupGaps *gaps) {
-	heatingPenalty := responsePenalty
-	if slices.Max(groupGaps[:]) > maxGap { // only the homes' own seasons get a forecast
-		heatingPenalty = weakHeatingPenalty
-		b.addSupplement(deviation, supplement, groupGaps)
+// listDayGaps returns the gap of each of b.days, beyond the gap that all days have. Homes interpolate over that one. A segment whose
+// gap lies between those of its neighbors has a step, as if histories started or ended on one day.
+func (b *basis) listDayGaps(groupGaps *gaps) []float64 {
+	getGap := func(segment int) float64 {
+		if segment >= segmentCount {
+			return 0 // a history of less than one segment has the latest days
+		}
+		return groupGaps[max(segment, 0)]
 	}
-	classes, uploaded := b.listGapClasses(groupGaps, heatingPenalty), *deviation
-	for range correctionStepCount {
-		next := uploaded
-		for index := range classes {
-			class := &classes[index]
-			for hour, loss := range deviation {
-				for column := range loss {
-					loss[column] *= class.penalties[column]
-				}
-				class.factors[hour].solve(&loss)
-				next[hour].addScaled(&loss, class.share)
+	// getEdge returns the gap at the boundary of segment in direction -1 or 1. It is nearer to that of the side which varies less.
+	getEdge := func(segment, direction int) float64 {
+		own, neighbor := getGap(segment), getGap(segment+direction)
+		ownChange, neighborChange := math.Abs(own-getGap(segment-direction)), math.Abs(neighbor-getGap(segment+2*direction))
+		if ownChange == 0 {
+			return own
+		}
+		return own + (neighbor-own)*ownChange/(ownChange+neighborChange)
+	}
+	dayGaps := make([]float64, len(b.days))
+	for index := range dayGaps {
+		segment := b.findSegment(index)
+		gap, first, last := groupGaps[segment], getEdge(segment, -1), getEdge(segment, 1)
+		if (first-gap)*(gap-last) > 0 {
+			firstIndex, endIndex := (segment*len(b.days)+segmentCount-1)/segmentCount, ((segment+1)*len(b.days)+segmentCount-1)/segmentCount
+			if position := (float64(index-firstIndex) + 0.5) / float64(endIndex-firstIndex); position < (gap-last)/(first-last) {
+				gap = first
+			} else {
+				gap = last
 			}
 		}
-		*deviation = next
+		dayGaps[index] = gap
 	}
+	common := slices.Min(dayGaps)
+	for index, gap := range dayGaps {
+		if dayGaps[index] = 0; gap > common {
+			dayGaps[index] = (gap - common) / (1 - common)
+		}
+	}
+	return dayGaps
 }
 
 // listMeasuredDays returns the days for which enough homes have readings.
-func (b *basis) listMeasuredDays(groupGaps *gaps) (days []conditions) {
+func (b *basis) listMeasuredDays(dayGaps []float64) (days []conditions) {
 	for index, day := range b.days {
-		if groupGaps[b.findSegment(index)] <= maxGap {
+		if dayGaps[index] <= maxGap {
 			days = append(days, day)
 		}
 	}

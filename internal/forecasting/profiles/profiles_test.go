@@ -74,7 +74,7 @@ func (f *fixture) addRound(home *readings.Hourly) *Estimate {
 	requireNoError(f.t, err)
 	slots := make([]measurement.Slot, 2)
 	slots[uploaded.SlotIndex] = measurement.Slot{Size: 1000, Mean: uploaded.Values[:ValueCount]}
-	f.record.Rounds = append(f.record.Rounds, measurement.Round{ReceiptCount: 1250, NoiseSigma: 1e-3, Slots: slots})
+	f.record.Rounds = append(f.record.Rounds, measurement.Round{ReceiptCount: 1040, NoiseSigma: 1e-3, Slots: slots})
 	estimate, err := NewEstimate(&f.record)
 	requireNoError(f.t, err)
 	return estimate
@@ -96,7 +96,7 @@ func TestProfileRecoversAKnownHome(t *testing.T) {
 	if len(groups) != 1 || groups[0].Group != 1 || groups[0].HomeCount != 1000 {
 		t.Fatalf("the groups are %+v, expected only slot 1 with all homes", groups)
 	}
-	expectNear(t, "the measured share", estimate.ComputeMeasuredShare(), 0.8, 1e-9)
+	expectNear(t, "the measured share", estimate.ComputeMeasuredShare(), 1000.0/1040, 1e-9)
 	expectNear(t, "the heating response", *groups[0].Heating, 24*0.05, 0.03)
 	expectNear(t, "the response to sunshine", *groups[0].Sunshine, 0, 0.03)
 	expectNear(t, "the response to a Sunday", *groups[0].Sunday, 24*0.25, 0.05)

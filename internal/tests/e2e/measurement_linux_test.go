@@ -24,7 +24,7 @@ func TestMeterCommandUploadsOneLoadProfile(t *testing.T) {
 	g.writeReadings(40*24, time.Hour)
 	g.startMeter(s.Layout.ListPublicAddresses(), "--rounds", "1", "--training-time", "10s")
 	waitForHomes := s.StartHomes(ctx)
-	s.expectSuccess("operator measure --timeout 5m --round-count 1 --allow-untrained", "400 uploads (rounds: 1)")
+	s.expectSuccess("operator measure --timeout 5m --round-count 1 --allow-untrained --allow-no-weather", "400 uploads (rounds: 1)")
 	waitForHomes()
 	g.checkError(g.process.Wait())
 	if status := g.waitForProblems(ctx, ""); status.SpentEpsilon <= 0 || status.LastOutcomes[0].Outcome != meter.OutcomeReceipted {
