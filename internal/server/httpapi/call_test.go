@@ -8,7 +8,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -36,4 +40,33 @@ func TestCancellationEndsAnUnreadResponse(t *testing.T) {
 	if size, err := io.Copy(io.Discard, response.Body); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("the client read %d bytes with the error %v, expected a truncated response", size, err)
 	}
+}
+
+// On a link with a long queue, TCP can take over a minute to repair one lost segment.
+func TestMeterWithAStalledBodyReturnsToItsReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestServer(t, 100)
+		s.route(protocol.RouteRecord, func(ctx context.Context, call *Call) error {
+			_, err := call.ReadAll(ctx, 2)
+			return err
+		})
+		var addresses []string
+		stream := &client.Stream{Size: 1, WriteTo: func(_ context.Context, writer io.Writer) (err error) {
+			if len(addresses) == 1 {
+				time.Sleep(bodyIdleTimeout + time.Second)
+			} else {
+				_, err = writer.Write([]byte{2})
+			}
+			return err
+		}}
+		session := s.newSession(t, func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			addresses = append(addresses, request.Address)
+			return send(ctx, request)
+		})
+		session.SetAddresses([]string{"first.invalid:1", "second.invalid:1"})
+		_, err := session.Send(t.Context(), client.Request{Route: protocol.RouteRecord, Arguments: []any{testRound}, Body: [][]byte{{1}}, Stream: stream})
+		if err != nil || len(addresses) != 2 || addresses[0] != addresses[1] {
+			t.Errorf("the attempts went to %v and ended with %v, expected two at one replica", addresses, err)
+		}
+	})
 }
