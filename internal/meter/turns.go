@@ -24,13 +24,10 @@ const (
 	// turnLoad is the part of the window that a segment's turns take on average.
 	turnLoad = 0.95
 	// turnOverlap is the part of the window by which a turn starts early. One meter alone cannot saturate a segment.
-	turnOverlap = 0.25
-	// turnSpacing is the interval between two starts, over the time that the segment needs for one turn. Below 1, the rate of a
-	// late round key reflects the number of earlier turns rather than the meter's own link.
-	turnSpacing = 0.5
-	// turnSpeedup is the ratio of a late turn's mean rate to that of its round key. Earlier turns end during its upload,
-	// and the coordinator lets a charged turn exceed the window by a twelfth.
-	turnSpeedup = 1.6
+	turnOverlap = 0.1
+	// turnSpeedup is the ratio of a late turn's mean rate to the one that it measures before its charge. Earlier turns end during
+	// its upload, and the coordinator lets a charged turn exceed the window by a twelfth.
+	turnSpeedup = 1.4
 )
 
 // linkVerdict says whether a meter's link lets it join a round.
@@ -60,7 +57,7 @@ func classifyLink(transferTime, window time.Duration, turnPosition float64) link
 // computeTurnDelay returns the time from the opening of the uploads to the start of a turn. Its arguments are those of [classifyLink].
 // A segment that served its meters in the order of their positions would reach this one after turnPosition * transferTime.
 func computeTurnDelay(transferTime, window time.Duration, turnPosition float64) time.Duration {
-	return time.Duration(turnSpacing * max(turnPosition*float64(transferTime)-turnOverlap*float64(window), 0))
+	return time.Duration(max(turnPosition*float64(transferTime)-turnOverlap*float64(window), 0))
 }
 
 // waitForTurn is called when the uploads open, and returns when the meter may download the round key.
@@ -69,9 +66,8 @@ func (p *participation) waitForTurn(ctx context.Context) error {
 	return client.Sleep(ctx, p.turnDelay, p.getIdleHandler())
 }
 
-// estimateUploadTime returns the time that the ciphertext and its proof will take, from the download of key.
-func (p *participation) estimateUploadTime(key *verifiedKey) time.Duration {
-	uploadTime := p.device.Client.EstimateTransferTime(key.parameters.GetCiphertextSize() + key.statement.GetSizes().ProofSize)
+// discountUploadTime returns the expected duration of an upload that would take uploadTime at the current rate.
+func (p *participation) discountUploadTime(uploadTime time.Duration) time.Duration {
 	if p.turnDelay > 0 {
 		return time.Duration(float64(uploadTime) / turnSpeedup)
 	}

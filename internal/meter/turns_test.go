@@ -52,7 +52,7 @@ func TestEachMeasurementRoundHasOtherTurns(t *testing.T) {
 
 func TestTurnsStartInTheOrderOfTheirPositions(t *testing.T) {
 	const transferTime, window = 1000 * time.Second, 8 * time.Minute
-	for turnPosition, expected := range map[float64]time.Duration{0: 0, 0.1: 0, 0.25: 65 * time.Second, 0.5: 190 * time.Second} {
+	for turnPosition, expected := range map[float64]time.Duration{0: 0, 0.04: 0, 0.25: 202 * time.Second, 0.5: 452 * time.Second} {
 		if actual := computeTurnDelay(transferTime, window, turnPosition); actual != expected {
 			t.Errorf("the delay at position %g is %v, expected %v", turnPosition, actual, expected)
 		}
