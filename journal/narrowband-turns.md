@@ -1,5 +1,7 @@
 # Narrowband meters take turns
 
+[Checking the uplink before the charge](uplink-probe.md) has since changed the spacing, the overlap and the speedup.
+
 ## Problem
 
 An NB-IoT segment of 100 kbit/s has about 67 online meters, and carries about 29 uploads in eight minutes. Every meter measured its share on the bundle,
