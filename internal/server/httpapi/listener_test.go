@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -100,5 +101,32 @@ func TestSuspensionClosesOpenAndNewConnections(t *testing.T) {
 	admission.SetSuspended(false)
 	if after := connect(); !before.isClosed || !during.isClosed || after.isClosed || admission.CountConnections() != 1 {
 		t.Errorf("closed: %t, %t and %t, with %d open; expected only the last one open", before.isClosed, during.isClosed, after.isClosed, admission.CountConnections())
+	}
+}
+
+func TestActiveLimitClosesNoConnectionOfASharedAddress(t *testing.T) {
+	const maxCount, activeCount, reserveCount = 40, 16, 16 / reserveDivisor
+	var conns []*fakeConn
+	for index := range maxCount + 1 {
+		conns = append(conns, &fakeConn{address: fmt.Sprintf("192.0.2.%d:1", max(index-activeCount+1, 0))})
+	}
+	pool := NewAdmission(maxCount).pool
+	pool.maxActiveCount = activeCount
+	listener := pool.WrapListener(&fakeListener{backlog: conns}, slog.New(slog.DiscardHandler))
+	var accepted []*pooledConn
+	for index := range conns {
+		conn, _ := listener.Accept()
+		pooled, _ := conn.(*pooledConn)
+		accepted = append(accepted, pooled)
+		// Only the connection beyond maxCount replaces one, whose active slot it takes.
+		hasClosed, isParked := slices.ContainsFunc(conns, func(c *fakeConn) bool { return c.isClosed }), pool.isParked(pooled.entry)
+		if hasClosed != (index == maxCount) || isParked != (index >= activeCount+reserveCount && index < maxCount) {
+			t.Fatalf("after connection %d, hasClosed is %t and isParked is %t", index, hasClosed, isParked)
+		}
+	}
+	pool.park(accepted[activeCount].entry)
+	_ = accepted[activeCount+1].Close() // never fails
+	if pool.reserveCount.Load() != 0 || pool.countActive() != activeCount {
+		t.Errorf("%d connections are in the reserve and %d are active, expected 0 and %d", pool.reserveCount.Load(), pool.countActive(), activeCount)
 	}
 }

@@ -10,8 +10,13 @@ import (
 	"blindcohort/internal/platform/sendqueue"
 )
 
-// minIdleTime is how long a connection between two requests is safe from replacement.
-const minIdleTime = 10 * time.Second
+const (
+	// minIdleTime is how long a connection between two requests is safe from replacement.
+	minIdleTime = 10 * time.Second
+	// The active limit over reserveDivisor further connections may be active if their owners are below their share.
+	// A few owners that fill the active limit then cannot keep every new connection parked.
+	reserveDivisor = 8
+)
 
 // A Pool limits a number of connections, and shares it fairly among their owners. At the limit, a new
 // connection replaces one that is marked as idle, or else the oldest one of the owner that has the most. A few
@@ -20,8 +25,9 @@ type Pool struct {
 	maxConnectionCount           int64
 	maxActiveCount               int64 // of the connections that are not parked
 	connectionCount, parkedCount atomic.Int64
-	isSuspended                  atomic.Bool // see [Pool.setSuspended]
-	gate                         gate        // nil if every new connection is admitted
+	reserveCount                 atomic.Int64 // see reserveDivisor
+	isSuspended                  atomic.Bool  // see [Pool.setSuspended]
+	gate                         gate         // nil if every new connection is admitted
 
 	mutex  sync.Mutex
 	owners map[string]*owner
@@ -36,8 +42,6 @@ type gate interface {
 	isBusy() bool
 	// isCongested reports whether it must refuse the new connection conn, whatever its owner's share is.
 	isCongested(conn net.Conn) bool
-	// isOverloaded reports whether no further connection may be parked.
-	isOverloaded() bool
 	// refuseConnection closes such a connection, soon.
 	refuseConnection(conn *pooledConn)
 	// recordRelease is called when an active connection has ended or was parked.
@@ -58,6 +62,7 @@ type poolEntry struct {
 	idleElement *list.Element // nil unless idle
 	idleSince   time.Time
 	isParked    bool
+	isInReserve bool
 }
 
 // NewPool returns a pool that admits every new connection, at the expense of an old one if it has
@@ -96,9 +101,7 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 	if p.gate != nil && p.gate.isBusy() && !p.isBelowShare(ownerName) {
 		return nil, nil
 	}
-	isFull, lacksRoom := p.connectionCount.Load() >= p.maxConnectionCount, p.countActive() >= p.maxActiveCount
-	isParked := lacksRoom && !isFull && !p.gate.isOverloaded() && !p.isBelowShare(ownerName)
-	if isFull || lacksRoom && !isParked {
+	if p.connectionCount.Load() >= p.maxConnectionCount {
 		replaced := p.findReplaceable(ownerName)
 		if replaced == nil {
 			return nil, nil
@@ -106,7 +109,20 @@ func (p *Pool) add(conn *pooledConn, ownerName string) (entry *poolEntry, evicte
 		evicted = replaced.conn
 		p.removeLocked(replaced)
 	}
-	return p.insertLocked(conn, ownerName, isParked), evicted
+	lacksRoom := p.countActive() >= p.maxActiveCount
+	isInReserve := lacksRoom && p.reserveCount.Load() < p.maxActiveCount/reserveDivisor && p.isBelowShare(ownerName)
+	entry = p.insertLocked(conn, ownerName, lacksRoom && !isInReserve)
+	if entry.isInReserve = isInReserve; isInReserve {
+		p.reserveCount.Add(1)
+	}
+	return entry, evicted
+}
+
+func (p *Pool) leaveReserveLocked(entry *poolEntry) {
+	if entry.isInReserve {
+		entry.isInReserve = false
+		p.reserveCount.Add(-1)
+	}
 }
 
 func (p *Pool) insertLocked(conn *pooledConn, ownerName string, isParked bool) *poolEntry {
@@ -151,7 +167,10 @@ func (p *Pool) findIdle() *poolEntry {
 	return nil
 }
 
-func (p *Pool) countActive() int64 { return p.connectionCount.Load() - p.parkedCount.Load() }
+// countActive omits the reserve.
+func (p *Pool) countActive() int64 {
+	return p.connectionCount.Load() - p.parkedCount.Load() - p.reserveCount.Load()
+}
 
 func (p *Pool) isParked(entry *poolEntry) bool {
 	p.mutex.Lock()
@@ -165,6 +184,7 @@ func (p *Pool) park(entry *poolEntry) {
 	defer p.mutex.Unlock()
 	if entry.owner != nil {
 		p.clearIdle(entry)
+		p.leaveReserveLocked(entry)
 		entry.isParked = true
 		p.parkedCount.Add(1)
 		p.gate.recordRelease(entry.conn)
@@ -255,6 +275,7 @@ func (p *Pool) remove(entry *poolEntry) {
 func (p *Pool) removeLocked(entry *poolEntry) {
 	p.clearIdle(entry)
 	p.unparkLocked(entry)
+	p.leaveReserveLocked(entry)
 	p.resizeOwner(entry.owner, func() { entry.owner.entries.Remove(entry.element) })
 	entry.owner = nil
 	p.connectionCount.Add(-1)
