@@ -89,6 +89,12 @@ func MeasureDelivery(conn net.Conn) Delivery {
 	return Delivery{float64(info.Total_retrans) / float64(max(info.Data_segs_out, 1)), info.Unacked > 0 || info.Notsent_bytes > 0}
 }
 
+// MeasurePath returns the zero value if conn is no open socket.
+func MeasurePath(conn net.Conn) PathState {
+	info := readInfo(conn)
+	return PathState{time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, int32(info.Total_retrans - info.Dsack_dups), info.Unacked > 0 || info.Notsent_bytes > 0}
+}
+
 // readInfo returns zeros if conn is no open socket.
 func readInfo(conn net.Conn) (info unix.TCPInfo) {
 	useDescriptor(conn, func(descriptor int) {

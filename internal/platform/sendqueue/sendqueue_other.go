@@ -43,3 +43,6 @@ func CountDeliveredSegments(net.Conn) uint32 { return 0 }
 
 // MeasureDelivery returns the zero value.
 func MeasureDelivery(net.Conn) Delivery { return Delivery{} }
+
+// MeasurePath returns the zero value.
+func MeasurePath(net.Conn) PathState { return PathState{} }

@@ -88,6 +88,14 @@ func (p *Pool) AdoptClient(conn *tls.Conn) {
 	}
 }
 
+// GetSocket returns the listener's own connection beneath conn, which has come from [Pool.WrapListener].
+func GetSocket(conn *tls.Conn) net.Conn {
+	if pooled, ok := conn.NetConn().(*pooledConn); ok {
+		return pooled.Conn
+	}
+	return conn.NetConn()
+}
+
 // pooledConn is a connection that counts toward one pool until it is closed.
 type pooledConn struct {
 	net.Conn
