@@ -67,6 +67,9 @@ func (t *dealerTimer) askIfStalled(state *State, observed *observations) command
 	if arrivalCount := setCount + len(r.dealings); t.startTime.IsZero() || arrivalCount != t.arrivalCount || openCount > t.maxOpenCount {
 		t.arrivalCount, t.maxOpenCount, t.startTime = arrivalCount, max(t.maxOpenCount, openCount), observed.now
 	}
+	if observed.members.hasQueuedShares { // the servers are the bottleneck, and further dealers would only compete
+		t.startTime = observed.now
+	}
 	missingCount, timeout := lattice.Threshold-setCount, sharesTimeout
 	if r.phase == protocol.PhaseDeal {
 		if missingCount = lattice.Threshold - len(r.dealings); setCount >= lattice.Threshold && openCount == 0 {

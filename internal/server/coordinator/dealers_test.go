@@ -22,3 +22,15 @@ func TestSilentCommitteeWithOneMissingDealIsReplaced(t *testing.T) {
 	}
 	t.Errorf("after %v, %d members were asked to deal; expected all, and then a replacement", timeout, s.round.dealerCount)
 }
+
+func TestNoFurtherDealerIsAskedWhileSharesAreQueued(t *testing.T) {
+	const queueTime = time.Minute
+	s, timer, start := newCheckInState(t, 0), new(dealerTimer), time.Now()
+	var age time.Duration
+	for age < 2*queueTime && timer.askIfStalled(s, &observations{now: start.Add(age), members: memberActivity{openRequestCount: 1, hasQueuedShares: age <= queueTime}}) == nil {
+		age += time.Second
+	}
+	if age != queueTime+sharesTimeout {
+		t.Errorf("further dealers are asked after %v, expected %v", age, queueTime+sharesTimeout)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/server/congestion"
 	"blindcohort/internal/server/httpapi"
 	"blindcohort/internal/server/machine"
 )
@@ -110,11 +111,17 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 	// A slow sender must not hold its buffer after the deals are fixed.
 	readContext, cancel := s.limitToPhase(ctx, r.Round, protocol.PhaseReview)
 	defer cancel()
-	r.call.InviteBody()
-	entry, err := read(readContext, s.machine.Encode(command))
+	slot, err := s.admitShares(readContext)
 	if err != nil {
 		return err
 	}
+	r.call.InviteBody()
+	entry, err := read(readContext, s.machine.Encode(command))
+	if slot.Release(); err != nil {
+		return err
+	}
+	s.queuedSharesCount.Add(1)
+	defer s.queuedSharesCount.Add(-1)
 	// The log holds fewer pending deals than arrive at once. A refusal would make the dealer send its megabytes again.
 	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error {
 		if err := s.dealProposals.Acquire(ctx, 1); err != nil {
@@ -133,10 +140,26 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 	})
 }
 
+// admitShares waits only briefly for the link, because any interim response would invite the body.
+func (s *Service) admitShares(ctx context.Context) (*congestion.Slot, error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.QueueSignalInterval)
+	defer cancel()
+	slot, err := s.publisher.Inbound.Acquire(ctx, false)
+	if err != nil {
+		return nil, protocol.NewDeferral(dealRetryInterval, "the link has no room for further shares")
+	}
+	return slot, nil
+}
+
 // sendDeals answers with the latest proposal. An earlier one would make a member that has rebooted replace
 // the key share that it has accepted, whose shares the coordinator then drops.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	r.state = nil // a slow reader must not keep the spare dealers' shares in memory
+	slot, err := r.call.AcquireSlot(ctx, s.publisher.Outbound)
+	if err != nil {
+		return err
+	}
+	defer slot.Release()
 	if err := s.getLog().Barrier(ctx); err != nil {
 		return machine.ConvertLogError(err)
 	}
