@@ -105,7 +105,10 @@ func TestLoadProfilesReachTheOperator(t *testing.T) {
 	day := slices.Concat(slices.Repeat([]float32{0.5}, 18), []float32{2, 2, 2, 2, 0.5, 0.5})
 	home := &readings.Hourly{Start: measuredStart, KWh: slices.Repeat(day, 60)}
 	learners := map[learner.Learner]learner.Learner{}
-	for _, h := range s.Homes {
+	for index, h := range s.Homes {
+		if index >= 5 { // so that the refused slot is far below the 5% of the homes from which `forecast` refuses
+			h.Config.Learner = clustertest.ConstantLearner(0)
+		}
 		if learners[h.Config.Learner] == nil {
 			learners[h.Config.Learner] = &sharedLearner{Learner: profiles.NewLearner(home, h.Config.Learner)}
 		}
