@@ -66,6 +66,15 @@ func (p *participation) waitForTurn(ctx context.Context) error {
 	return client.Sleep(ctx, p.turnDelay, p.getIdleHandler())
 }
 
+// computeTurnSilence returns the [client.Request.MaxSilence] of the ciphertext, or zero without a turn. Behind a long queue, TCP waits for
+// minutes before it repeats a lost segment, and a new connection resumes sooner. The limit grows, in case that silence is the queue's delay.
+func (s *proofState) computeTurnSilence() time.Duration {
+	if !s.takesTurn {
+		return 0
+	}
+	return protocol.MaxRetryGap * time.Duration(1+s.timing.failureCount)
+}
+
 // discountUploadTime returns the expected duration of an upload that would take uploadTime at the current rate.
 func (p *participation) discountUploadTime(uploadTime time.Duration) time.Duration {
 	if p.turnDelay > 0 {

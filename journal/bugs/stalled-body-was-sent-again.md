@@ -6,8 +6,9 @@
 
 **Cause.** With a long queue, TCP took over a minute to repair a lost segment, and the replica's read timed out. Status 503 blames the replica, which holds the partial transfer.
 
-**Fix.** That timeout is answered with 429, after which a meter of any release resumes at the same replica.
+**Fix.** That timeout is answered with 429, after which a meter of any release resumes at the same replica. In the next run, 3 of 26 charged meters still missed the seal.
+In another, senders were silent for over 50 s while they waited for their retransmission timeout. A meter with a turn now reconnects after 20 s of silence, and after 20 s more for each failure.
 
-**Test.** `TestMeterWithAStalledBodyReturnsToItsReplica`.
+**Test.** `TestMeterWithAStalledBodyReturnsToItsReplica`, `TestTurnEndsASilentTransfer`.
 
-**Cost.** None.
+**Cost.** A reconnection sends the unacknowledged bytes again.
