@@ -9,7 +9,8 @@ retransmission timeout of 70 s. A replica gave a meter up after 6 s.
 
 **Fix.** [Sealing on the roster](../sealing-on-the-roster.md) already covered these runs: the meters reconnect after 10 s, and 9% of a roster are awaited for a minute. Between 1.5 and 3% had no such period. If over 0.5% are silent,
 the uploads now stay open until 20 s after the last byte of the last large set of pending meters. Such meters all finish together, so more than 1.5% that are charged and pending also get the turns' twelfth beyond the window.
+Segments that arrive behind a lost one count for as long as the replica waits for the body, instead of 32 s.
 
-**Test.** `TestUploadCloses`.
+**Test.** `TestUploadCloses`, `TestTimeoutOfAConnection`.
 
 **Cost.** Stolen keys that trickle hold the uploads for a twelfth longer. Silent dropouts already cost 20 s.
