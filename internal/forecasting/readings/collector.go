@@ -79,6 +79,10 @@ type meter struct {
 	latestRows     latestRows // only of a growing file
 	channelPeriods []channelPeriod
 	lateLines      map[int32]uint32 // of [collector.findLateLines]
+	rowHours       []int32          // of [collector.listRowHours], with a register's early readings
+	sparseHours    ChannelHours     // of [collector.listSparseHours], likewise
+	// hasInferredIntervals means that neither the format nor the options state the length of the rows.
+	hasInferredIntervals bool
 }
 
 // findChannel returns nil if m has no such channel. It tries the exact name first, which is faster.

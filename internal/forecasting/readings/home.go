@@ -59,6 +59,11 @@ type Home struct {
 	FirstCoveredIndex int
 	// FirstReliableIndex is the first hour whose value no row before the file's start could change.
 	FirstReliableIndex int
+	// InferredIntervals holds, for each hour of Hourly, the minutes of its longest row whose length is not stated, or 0.
+	InferredIntervals []uint8
+	// SparseHours has the hours of the rows if there is a sparse register, and is otherwise nil. An absent row then counts as no
+	// change, so Hourly depends on [Tail.OmittedHours].
+	SparseHours ChannelHours
 	// DateOrder is that of the options, or the one that the dates have shown. It is empty if there is none.
 	DateOrder string
 	Tail      Tail
@@ -146,15 +151,16 @@ func (f *File) newHome() *Home {
 		Hourly: hourly, End: f.summary.End, Warnings: f.warnings, Incomplete: f.incomplete, DateOrder: f.dateOrder, Tail: f.tail,
 		VoidIndexes: listVoidIndexes(hourly, f.coveredRowHours), FaultyIndexes: listVoidIndexes(hourly, f.faultyHours),
 		FirstCoveredIndex: int(f.firstCoveredHour) - firstHour, FirstReliableIndex: int(f.firstReliableHour) - firstHour,
+		InferredIntervals: f.inferredIntervals, SparseHours: f.sparseHours,
 	}
 	for _, hour := range f.rowHours {
 		index := int(hour) - firstHour
-		if home.RowIndexes = append(home.RowIndexes, index); f.lateLines != nil && f.lateLines[hour] == 0 && !hourly.hasValue(index) && !hourly.hasValue(index-1) {
+		if home.RowIndexes = append(home.RowIndexes, index); f.lateLines != nil && f.sparseHours == nil && f.lateLines[hour] == 0 && !hourly.hasValue(index) && !hourly.hasValue(index-1) {
 			home.DetachedIndexes = append(home.DetachedIndexes, index)
 		}
 	}
 	for _, hour := range slices.Sorted(maps.Keys(f.lateLines)) {
-		if index := int(hour) - firstHour; index < home.FirstReliableIndex || !hourly.hasValue(index) {
+		if index := int(hour) - firstHour; index < home.FirstReliableIndex || f.sparseHours != nil || !hourly.hasValue(index) {
 			home.LateIndexes, home.LastLateLine = append(home.LateIndexes, index), max(home.LastLateLine, int(f.lateLines[hour]))
 		}
 	}
@@ -225,7 +231,7 @@ func (c *collector) dropIsolatedRows(m *meter) {
 		threshold += minutesPerDay
 	}
 	for index := 1; index < len(rows); index++ {
-		if rows[index].minute != 0 && rows[index-1].minute-rows[index].minute > threshold {
+		if !c.previousTail.IsFinal && rows[index].minute != 0 && rows[index-1].minute-rows[index].minute > threshold {
 			isolatedCount = index
 		}
 	}

@@ -33,6 +33,7 @@ func (c *collector) addIntervalRows(m *meter) error {
 	firstStage := checkOverlaps
 	if p.first.intervalMinutes == 0 {
 		r.discardInvalidLengths()
+		m.hasInferredIntervals = c.IntervalMinutes == 0
 		r.timeline, firstStage = c.buildTimeline(m), r.setIntervals
 	}
 	removeNegativeImport := func(ch *channel) error { return c.removeNegativeImport(m, ch) }

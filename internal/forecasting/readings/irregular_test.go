@@ -69,6 +69,23 @@ func TestTypographicUnitsAndEnergyPerHour(t *testing.T) {
 	checkError(t, "timestamp,usage kW (h)\n"+rows, Options{TimeZone: time.UTC}, "--import-column")
 }
 
+func TestHourBesideAPowerNeedsAUnit(t *testing.T) {
+	rows := formatRows(time.Date(2026, 1, 6, 0, 0, 0, 0, time.UTC), 15*time.Minute, 4, time.DateTime, getOne)
+	for _, name := range []string{"Load kW Hour Avg", "avg_kw_hr", "Demand kW-hr"} {
+		checkError(t, "timestamp,"+name+"\n"+rows, Options{TimeZone: time.UTC}, "--unit")
+		checkHours(t, "timestamp,"+name+"\n"+rows, Options{TimeZone: time.UTC, Unit: "kW"}, "unnamed 01-06T00=1")
+	}
+	checkHours(t, "timestamp,Usage kW hour\n"+rows, Options{TimeZone: time.UTC}, "unnamed 01-06T00=4")
+}
+
+func TestUnknownZoneAbbreviationHasARemedy(t *testing.T) {
+	const text = "timestamp,timezone,kwh\n2026-07-06 00:00,SGT,1\n"
+	options := Options{TimeZone: loadZone(t, "Asia/Singapore"), IntervalMinutes: 60}
+	checkError(t, text, options, "--ignore-column")
+	options.IgnoredColumns = []string{"timezone"}
+	checkHours(t, text, options, "unnamed 07-06T00=1")
+}
+
 func TestCommonZoneNamesAreComparedWithTheHomeZone(t *testing.T) {
 	formatText := func(cell string) string { return "timestamp,timezone,kwh\n2026-07-06 00:00," + cell + ",1\n" }
 	for cell, name := range map[string]string{

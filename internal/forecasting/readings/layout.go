@@ -271,7 +271,7 @@ func findTimestampColumns(row []string) (labelCount int) {
 func (l *layout) classifyValueColumns() (imports, exports, generations, nets []valueColumn) {
 	for index, name := range l.names {
 		column, w := valueColumn{index: index, direction: directionExport, unit: inferUnit(name)}, splitWords(name)
-		isValue := column.unit != unit{} || slices.Contains(valueColumnNames, csvfile.NormalizeName(name)) || w.consistsOf(importWords, exportWords, generationWords, netWords)
+		isValue := column.unit != unit{} || hasAmbiguousUnit(name) || slices.Contains(valueColumnNames, csvfile.NormalizeName(name)) || w.consistsOf(importWords, exportWords, generationWords, netWords)
 		if !isValue || l.isColumnUsed(index) || w.namesOtherCommodity() {
 			continue
 		}

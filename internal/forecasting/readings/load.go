@@ -40,6 +40,8 @@ type File struct {
 	rowHours, coveredRowHours, faultyHours []int32
 	lateLines                              map[int32]uint32
 	firstCoveredHour, firstReliableHour    int32
+	inferredIntervals                      []uint8
+	sparseHours                            ChannelHours
 	tail                                   Tail
 }
 

@@ -22,7 +22,10 @@ func (c *collector) normalizeMeters() error {
 		if err := c.applyMeterStages(m, c.removeDuplicates, c.setLocalOffsets, c.recordShortestStep); err != nil {
 			return err
 		}
-		if m.lateLines = c.findLateLines(m); c.Values == Cumulative {
+		if c.isGrowing {
+			m.rowHours, m.sparseHours, m.lateLines = c.listRowHours(m), c.listSparseHours(m), c.findLateLines(m)
+		}
+		if c.Values == Cumulative {
 			c.removeEarlyReadings(m)
 		}
 	}
@@ -46,7 +49,7 @@ func (c *collector) buildFile() (*File, error) {
 		}
 		if c.isGrowing { // The file has one meter.
 			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
-			file.rowHours, file.lateLines = c.listRowHours(m), m.lateLines
+			file.rowHours, file.lateLines, file.sparseHours = m.rowHours, m.lateLines, m.sparseHours
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
 			file.coveredRowHours = file.rowHours[uncoveredCount:]
 			file.tail.Rows = c.joinTail(m)
@@ -58,6 +61,9 @@ func (c *collector) buildFile() (*File, error) {
 			c.markIncompleteHours(m)
 			c.reportConstantHours(m)
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
+			if c.isGrowing {
+				file.inferredIntervals = c.listInferredIntervals(m, &file.homes[0])
+			}
 		}
 		if c.isGrowing {
 			file.incomplete, file.faultyHours, file.dateOrder = c.describeFailedChannels(m), c.grid.selectFaultyHours(file.coveredRowHours), c.dateOrder

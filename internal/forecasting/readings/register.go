@@ -15,11 +15,13 @@ type registerSteps struct {
 	*collector
 	// rows has the times of all rows, and readings those of the valid readings.
 	rows, readings *timeline
+	// trimmed is that of [collector.findTrimmedSpan].
+	trimmed span
 }
 
 // addRegisters adds a segment for each step of m's registers to the grid.
 func (c *collector) addRegisters(m *meter) error {
-	r := registerSteps{collector: c, rows: c.buildTimeline(m)}
+	r := registerSteps{collector: c, rows: c.buildTimeline(m), trimmed: c.findTrimmedSpan(m)}
 	if r.rows.intervals[0] == 0 {
 		return c.newUnknownIntervalError()
 	}
@@ -94,16 +96,29 @@ func (r *registerSteps) findPreviousPoll(ch *channel, second int64) int64 {
 	return previous
 }
 
+// mayLackReadings reports whether ch may have readings between start and end that the load does not have.
+func (r *registerSteps) mayLackReadings(ch *channel, start, end *sample) bool {
+	omitted := r.previousTail.OmittedHours[ch.key]
+	count, _ := slices.BinarySearch(omitted, start.getLocalHour())
+	return count < len(omitted) && omitted[count] <= end.getLocalHour() || start.getSecond() < r.trimmed.end && end.getSecond() > r.trimmed.start
+}
+
 // addSegments adds the steps between ch's valid readings, and the time before the first and after the last.
 func (r *registerSteps) addSegments(ch *channel) error {
 	// known is the last valid reading, at the latest time at which the register is known to have had its value.
 	known, hasFault := sample{value: math.NaN(), offsetMinutes: ch.samples[0].offsetMinutes}, ch.startsWithFault
 	known.setSecond(r.readings.times[0])
+	if ch.isSparse && r.trimmed.countSeconds() > 0 {
+		r.grid.addSegment(ch, segment{r.trimmed, math.NaN(), ch.samples[0].line, known.offsetMinutes})
+	}
 	for index := range ch.samples {
 		if index%cancellationStride == 0 && r.checkCanceled() != nil {
 			return r.checkCanceled()
 		}
 		s := &ch.samples[index]
+		if ch.isSparse && !known.isMissing() && s.value != known.value && r.mayLackReadings(ch, &known, s) {
+			known.value = math.NaN() // as at the start of a file
+		}
 		// Only a declaration says when the energy between two readings was used.
 		if !hasFault && (ch.isSparse || ch.isUnused && index == 0) {
 			poll := r.findPreviousPoll(ch, s.getSecond())

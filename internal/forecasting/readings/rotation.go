@@ -20,7 +20,15 @@ type Tail struct {
 	// FindFirstStart, unless it is nil, returns the start of the first hour that counts on the clock of location. The next
 	// load ignores the rows before it.
 	FindFirstStart func(location *time.Location) time.Time
+	// IsFinal means that no row will follow those of the next load, so isolated rows cannot wait for others to confirm their date.
+	IsFinal bool
+	// OmittedHours has the hours in which the input has rows that the next load lacks. A sparse register's step across one of
+	// its own is unknown.
+	OmittedHours ChannelHours
 }
+
+// ChannelHours holds ascending local clock hours since 1970 for each channel, whose normalized name is the key.
+type ChannelHours map[string][]int32
 
 // TailRows holds the rows of the last 65 minutes. docs/spec/storage.md has its encoding.
 type TailRows struct {
@@ -99,6 +107,9 @@ func (c *collector) joinTail(m *meter) TailRows {
 	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])
+			if c.TimeZone != nil && slices.ContainsFunc(earlier.samples, func(s sample) bool { return int32(s.offsetMinutes) != c.zone.getOffset(s.minute) }) {
+				continue // They were read in another zone.
+			}
 			if ch := m.findChannel(earlier.name, earlier.isExport); ch != nil {
 				ch.samples = slices.Insert(ch.samples, 0, earlier.samples...)
 			} else if len(earlier.samples) > 0 {
@@ -152,9 +163,9 @@ func (c *collector) dropErasedRows(m *meter) (location *time.Location, hasRows b
 // findFirstCoveredHour returns the first local clock hour since 1970 that starts after every channel of m has had a row, and
 // every register a number. Earlier rows may complete the hours before it.
 func (c *collector) findFirstCoveredHour(m *meter) int32 {
-	var firstMinute int32
+	firstMinute, trimmed := int32(0), c.findTrimmedSpan(m)
 	for _, ch := range m.channels {
-		if index := slices.IndexFunc(ch.samples, func(s sample) bool { return c.Values != Cumulative || !s.isMissing() }); index >= 0 {
+		if index := slices.IndexFunc(ch.samples, func(s sample) bool { return c.Values != Cumulative || !s.isMissing() && s.getSecond() >= trimmed.end }); index >= 0 {
 			firstMinute = max(firstMinute, ch.samples[index].minute+int32(ch.samples[index].offsetMinutes))
 		}
 	}
@@ -182,7 +193,50 @@ func findFirstRowHour(m *meter) int32 {
 	if 2*lateCount >= rowCount {
 		first = earliest
 	}
-	return (first.minute + int32(first.offsetMinutes)) / 60
+	return first.getLocalHour()
+}
+
+// findTrimmedSpan returns the time from the late rows of m that precede the first hour of a growing file to its other rows. It
+// is empty without a sparse register or such rows, and if those continue up to that hour.
+func (c *collector) findTrimmedSpan(m *meter) (trimmed span) {
+	if !c.isGrowing || !c.hasSparseRegister(m) {
+		return span{}
+	}
+	firstHour := findFirstRowHour(m)
+	trimmed.end = math.MaxInt64
+	for _, ch := range m.channels {
+		count := slices.IndexFunc(ch.samples, func(s sample) bool { return s.getLocalHour() >= firstHour })
+		if count < 0 {
+			count = len(ch.samples)
+		} else {
+			trimmed.end = min(trimmed.end, ch.samples[count].getSecond())
+		}
+		if count > 0 {
+			trimmed.start = max(trimmed.start, ch.samples[count-1].getSecond())
+		}
+	}
+	if trimmed.start == 0 || trimmed.countSeconds() <= maxSegmentSeconds {
+		return span{}
+	}
+	return trimmed
+}
+
+// getLocalHour returns the local clock hour since 1970 of the timestamp of s.
+func (s *sample) getLocalHour() int32 { return (s.minute + int32(s.offsetMinutes)) / 60 }
+
+// listInferredIntervals returns, for each hour of series, the longest interval of a row of m that only the steps between
+// the timestamps have shown, in minutes, or 0.
+func (c *collector) listInferredIntervals(m *meter, series *Hourly) []uint8 {
+	intervals, firstHour := make([]uint8, len(series.KWh)), series.getFirstHour()
+	for _, ch := range m.channels {
+		for sampleIndex := range ch.samples {
+			s := &ch.samples[sampleIndex]
+			if index := int(c.findRowHour(s)) - firstHour; m.hasInferredIntervals && s.statedMinutes == 0 && series.hasValue(index) {
+				intervals[index] = max(intervals[index], s.intervalMinutes)
+			}
+		}
+	}
+	return intervals
 }
 
 // hasOptionalChannel reports whether an hour of m has a value although a row of it is absent.
@@ -215,14 +269,52 @@ func (c *collector) listRowHours(m *meter) (hours []int32) {
 	return slices.Compact(hours)
 }
 
+// listSparseHours returns the hours of the readings of each channel, or nil if m has no sparse register.
+func (c *collector) listSparseHours(m *meter) ChannelHours {
+	if !c.hasSparseRegister(m) {
+		return nil
+	}
+	hours := ChannelHours{}
+	for _, ch := range m.channels {
+		var added []int32
+		for index := range ch.samples {
+			if hour := ch.samples[index].getLocalHour(); len(added) == 0 || added[len(added)-1] != hour {
+				added = append(added, hour)
+			}
+		}
+		if len(added) > 0 {
+			hours[ch.key] = slices.Sorted(slices.Values(append(hours[ch.key], added...)))
+		}
+	}
+	return hours
+}
+
+func (c *collector) hasSparseRegister(m *meter) bool {
+	return c.Values == Cumulative && slices.ContainsFunc(m.channels, c.isDeclaredSparse)
+}
+
 // findLateLines returns, by local clock hour since 1970, the last line of a window whose interval follows that of a later
-// hour in its channel. A register's reading also counts for the adjacent hours, into which its steps reach. Sparse registers
-// have none, because a step may start at any earlier row.
+// hour in its channel. A register's reading also counts for the adjacent hours, into which its steps reach. With sparse
+// registers, a line is late unless it follows all [Tail.OmittedHours].
 func (c *collector) findLateLines(m *meter) map[int32]uint32 {
-	if !c.isWindow || c.Values == Cumulative && slices.ContainsFunc(m.channels, c.isDeclaredSparse) {
+	if !c.isWindow {
 		return nil
 	}
 	lines, reachHours := map[int32]uint32{}, int32(0)
+	if c.hasSparseRegister(m) {
+		var lastOmittedHour int32
+		for _, omitted := range c.previousTail.OmittedHours {
+			lastOmittedHour = max(lastOmittedHour, slices.Max(omitted))
+		}
+		for _, ch := range m.channels {
+			for _, s := range ch.samples {
+				if hour := s.getLocalHour(); hour <= lastOmittedHour {
+					lines[hour] = max(lines[hour], s.line)
+				}
+			}
+		}
+		return lines
+	}
 	if c.Values == Cumulative {
 		reachHours = 1
 	}

@@ -17,7 +17,7 @@ var (
 		"meterid", "lclid", "nmi", "mpan", "prm", "ean", "eancode", "meternumber", "meter", "householdid",
 		"household", "homeid", "customerid", "customer", "id", "cups", "pod", "mprn",
 	}
-	startColumnNames = []string{"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime"}
+	startColumnNames = csvfile.StartNames
 	timeColumnNames  = []string{"timestamp", "tstp", "datetime", "readingdatetime", "moment", "time", "zeitstempel", "zeit", "uhrzeit", "tijd", "hora"}
 	endColumnNames   = []string{"intervalend", "end", "endtime", "enddatetime", "periodend", "hourending"}
 	// These columns only state the length of an interval whose start another column has.
@@ -93,6 +93,9 @@ var (
 	// wattHourPattern matches the spellings of Wh, and otherProductPattern those of a power times another time or quantity.
 	wattHourPattern     = regexp.MustCompile(`(?i)w[\p{Zs}\p{Pd}_.*·⋅∙•・×−]*(?:h|hrs?|hours?)(\PL|$)`)
 	otherProductPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL| ?[(\[]h[)\]]|[.-](?:s|sec|min|d)(?:\PL|$))`)
+	// Beside a word of powerWordPattern, the hour of wattThenHourPattern may be the period of a power, as in "kW Hour Avg".
+	wattThenHourPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w[\p{Zs}\p{Pd}_]+(?:hr|hour)(?:\PL|$)`)
+	powerWordPattern    = regexp.MustCompile(`(?i)(?:^|\PL)(?:avg|average|mean|max|peak|demand|power|ending|beginning)(?:\PL|$)`)
 	// wattHourPerHourPattern matches Wh/h, which is a mean power. Wh/hh is the energy of half an hour.
 	wattHourPerHourPattern = regexp.MustCompile(`(?i)wh ?/ ?(?:h|hr|hour)(\PL|$)`)
 	pricePattern           = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
@@ -207,8 +210,16 @@ func normalizeUnits(name string) string {
 	return wattHourPerHourPattern.ReplaceAllString(wattHourPattern.ReplaceAllString(name, "Wh$1"), "W$1")
 }
 
+// hasAmbiguousUnit reports whether name states an energy or a power, but not which.
+func hasAmbiguousUnit(name string) bool {
+	return wattThenHourPattern.MatchString(name) && powerWordPattern.MatchString(name)
+}
+
 // inferUnit returns the unit in a column's name. A price per kWh has none.
 func inferUnit(name string) unit {
+	if hasAmbiguousUnit(name) {
+		return unit{}
+	}
 	if name = normalizeUnits(name); pricePattern.MatchString(name) || otherProductPattern.MatchString(name) {
 		return unit{}
 	}

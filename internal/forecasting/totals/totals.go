@@ -69,6 +69,7 @@ func readIntervals(input io.Reader, zone *time.Location, dateOrder string) (inte
 	numbers := csvfile.NewNumberParser("", rows.Separator, "write the numbers in the form 1234.5")
 	scale := unitScales[csvfile.NormalizeName(rows.Header[valueIndex])]
 	qualityIndexes := csvfile.ListRatingColumns(csvfile.ListQualityColumns(rows.Header), valueIndex)
+	startColumns := csvfile.ListOtherTimeColumns(rows.Header, func(_ int, name string) bool { return slices.Contains(csvfile.StartNames, name) })
 	err = rows.VisitRows(func(row []string) error {
 		if isHeader, err := rows.IsRepeatedHeader(row, timeIndex); isHeader || csvfile.IsSummaryRow(row) {
 			return err
@@ -86,6 +87,12 @@ func readIntervals(input io.Reader, zone *time.Location, dateOrder string) (inte
 			return errors.New("the hour 24 shows that the times are the ends of their intervals; write their starts")
 		case zone == nil && start.Base != csvfile.BaseWallClock:
 			return errors.New("the timestamp is in UTC or has an offset, which may not be that of the homes; pass their zone, as in --time-zone Europe/Berlin")
+		}
+		for _, other := range startColumns {
+			if other.Contradicts(row, start, zone) {
+				return fmt.Errorf("columns %.40q and %.40q have different times, %.40q and %.40q; keep only the start of the intervals, and name it timestamp",
+					rows.Header[timeIndex], rows.Header[other.Index], row[timeIndex], row[other.Index])
+			}
 		}
 		if csvfile.FindFaultyQuality(row, qualityIndexes) >= 0 {
 			value = math.NaN()

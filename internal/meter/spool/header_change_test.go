@@ -28,13 +28,19 @@ func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 		input    string
 		expected []string // nil for the whole input
 	}{
-		"other unit":        {first + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
-		"other time column": {first + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
-		"earlier title":     {title + first + "time,wh\n" + row2, []string{title + first, title + "time,wh\n" + row2}},
-		"new title":         {first + title + "time,wh\n" + row2, []string{first + title, title + "time,wh\n" + row2}},
-		"same header":       {input: first + testHeader + row2},
-		"damaged header":    {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
-		"log message":       {input: first + "timeout, retrying\n" + row2},
+		"other unit":             {first + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"other time column":      {first + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"earlier title":          {title + first + "time,wh\n" + row2, []string{title + first, title + "time,wh\n" + row2}},
+		"new title":              {first + title + "time,wh\n" + row2, []string{first + title, title + "time,wh\n" + row2}},
+		"torn row":               {first + row2[:22] + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"torn after a separator": {first + row2[:21] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn word":              {first + row2[:21] + "unavtime,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn year":              {first + "20timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"torn row, other name":   {first + row2[:22] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn row, same header":  {input: first + row2[:22] + testHeader + row2},
+		"same header":            {input: first + testHeader + row2},
+		"damaged header":         {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
+		"log message":            {input: first + "timeout, retrying\n" + row2},
 	} {
 		if c.expected == nil {
 			c.expected = []string{c.input}

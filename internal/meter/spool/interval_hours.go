@@ -24,15 +24,20 @@ func (s *Spool) HasIntervals() bool {
 // HasIntervals reports whether the log is that of [Spool.AddReadings].
 func (v *View) HasIntervals() bool { return v.log.intervals != nil }
 
-// LoadIntervals returns the hours that the intervals cover completely, as [readings.LoadGrowingFile] would. It requires
-// [View.HasIntervals].
-func (v *View) LoadIntervals(ctx context.Context, options readings.Options, now time.Time) (*readings.Home, error) {
+// LoadIntervals returns the hours that the intervals cover completely, as [readings.LoadGrowingFile] would. Beside the log of a
+// stream, they are those of the table.
+func (v *View) LoadIntervals(ctx context.Context, options readings.Options, now time.Time) (home *readings.Home, err error) {
 	if options.TimeZone == nil {
 		return nil, readings.ErrNoTimeZone
 	}
-	logged, damagedCount, err := v.log.intervals.readEntries(ctx)
-	if err != nil {
-		return nil, err
+	var (
+		logged       []entry
+		damagedCount int
+	)
+	if v.HasIntervals() {
+		if logged, damagedCount, err = v.log.intervals.readEntries(ctx); err != nil {
+			return nil, err
+		}
 	}
 	sums, lastMinute, futureCount := hourSummer{zone: options.TimeZone}, now.Add(readings.MaxClockSkew).Unix()/60, 0
 	scan, err := visitEntries(ctx, v.table, logged, maxGeneration+1, func(e entry) {
@@ -60,8 +65,7 @@ func (v *View) LoadIntervals(ctx context.Context, options readings.Options, now 
 		}
 		return nil, err
 	}
-	home, err := readings.ConvertHours(ctx, sums.hours, options)
-	if err != nil {
+	if home, err = readings.ConvertHours(ctx, sums.hours, options); err != nil {
 		return nil, err
 	}
 	home.End, home.Warnings = time.Unix(int64(sums.endMinute)*60, 0).In(options.TimeZone), append(home.Warnings, warnings...)

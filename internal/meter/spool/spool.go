@@ -32,6 +32,8 @@ const (
 	defaultLogSize = 1 << 20
 	// defaultCapacity leaves room within 64 MiB for the log and the newest segment.
 	defaultCapacity = 60 << 20
+	// defaultRepairSize holds a window of 400 days of 5-minute rows, and two earlier segments.
+	defaultRepairSize = 7 << 20
 	// maxMergedSize holds 400 days of rows of one minute.
 	maxMergedSize = 24 << 20
 )
@@ -71,11 +73,13 @@ type Spool struct {
 	Directory string
 	// LogSize is the size from which a log is full. Capacity limits the table, and the segments before the newest.
 	LogSize, Capacity int64
+	// MaxRepairSize limits the rows that the worker reads at once to join late rows with earlier ones.
+	MaxRepairSize int64
 }
 
 // New returns the spool of stateDirectory.
 func New(stateDirectory string) *Spool {
-	return &Spool{FS: osFS{vfs.OS}, Directory: filepath.Join(stateDirectory, DirectoryName), LogSize: defaultLogSize, Capacity: defaultCapacity}
+	return &Spool{FS: osFS{vfs.OS}, Directory: filepath.Join(stateDirectory, DirectoryName), LogSize: defaultLogSize, Capacity: defaultCapacity, MaxRepairSize: defaultRepairSize}
 }
 
 // GetPath returns the log of the spool in stateDirectory. As a readings file, that path stands for the whole spool.

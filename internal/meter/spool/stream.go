@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"time"
+	"unicode"
 
 	"blindcohort/internal/forecasting/readings"
 )
@@ -30,6 +31,9 @@ var rowPattern = regexp.MustCompile(`(^|[,;\t|])[ "]*\d`)
 
 // timePattern matches a line with a cell that starts like a date or a time. A header may have others, such as 1.8.0.
 var timePattern = regexp.MustCompile(`(^|[,;\t|])[ "]*(\d{4}|\d\d?[-/: ]\w|\d\d?\.\d\d?\.\d\d)| \d\d?:\d\d`)
+
+// tornRowPattern matches a number or a time that runs into several names.
+var tornRowPattern = regexp.MustCompile(`(?:\d\dZ|\d[.:-]?)(\pL{4}\D*[,;\t|]\D*)$`)
 
 var errNoHeader = errors.New("it has no CSV header with a time column, such as timestamp,kwh; pass --time-column, or give other formats as a file")
 
@@ -52,9 +56,47 @@ func (h *header) addLine(line []byte) bool {
 	return !h.isFinished
 }
 
-// isReplacedBy reports whether line starts a table with other columns, as after a restart of the source.
-func (h *header) isReplacedBy(line []byte) bool {
-	return h.isFinished && !timePattern.Match(line) && readings.IsHeaderChange(h.lines, line, h.options)
+// findReplacement returns the end of line if that starts a table with other columns, as after a restart of the source, and
+// otherwise nil. The source may have stopped inside a row, which then precedes the header in line.
+func (h *header) findReplacement(line []byte) []byte {
+	if !h.isFinished {
+		return nil
+	}
+	if rest := h.trimTornRow(line); rest != nil && !timePattern.Match(rest) && readings.IsTimeHeader(rest, h.options) {
+		line = rest
+	}
+	if timePattern.Match(line) || !readings.IsHeaderChange(h.lines, line, h.options) {
+		return nil
+	}
+	return line
+}
+
+// trimTornRow returns the end of line that may be a header, or nil. That starts with the name of the first column, or directly
+// after a number, or has as many cells as the current one.
+func (h *header) trimTornRow(line []byte) []byte {
+	columns := h.lines[h.titleSize:]
+	firstCell := columns[:bytes.IndexAny(columns, ",;\t|\n")+1]
+	if index := bytes.Index(line, firstCell); index > 0 && rowPattern.Match(line[:index]) {
+		return line[index:]
+	}
+	if text := bytes.TrimSpace(line); len(text) == 0 || unicode.IsDigit(rune(text[len(text)-1])) { // Most rows end with a digit, and need no pattern.
+		return nil
+	}
+	if match := tornRowPattern.FindSubmatch(line); match != nil {
+		return match[1]
+	}
+	separator := firstCell[len(firstCell)-1:]
+	cells, cellCount := bytes.SplitAfter(line, separator), bytes.Count(columns, separator)+1
+	if len(cells) <= cellCount || rowPattern.Match(bytes.Join(cells[len(cells)-cellCount:], nil)) {
+		return nil
+	}
+	cells = cells[len(cells)-cellCount:]
+	for ; len(cells[0]) > 1; cells[0] = cells[0][1:] {
+		if rest := bytes.Join(cells, nil); readings.IsTimeHeader(rest, h.options) {
+			return rest
+		}
+	}
+	return nil
 }
 
 // checkLines fails if the lines so far cannot start a stream. isEnd means that no other follows.
@@ -201,7 +243,7 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {
 		line, err := lines.ReadSlice('\n')
 		isEnd, isLong := errors.Is(err, io.EOF), errors.Is(err, bufio.ErrBufferFull)
-		switch {
+		switch replacement := r.header.findReplacement(line); {
 		case isLong && !r.header.hasColumns:
 			return fmt.Errorf("a line has over %d bytes; end each row with a line feed", bufferSize)
 		case err != nil && !isEnd && !isLong:
@@ -213,9 +255,9 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 			r.Logger.Warn("the last line of standard input has no line feed, so it may be truncated, and is skipped")
 		case isEnd:
 			r.header.addLine(slices.Concat(line, []byte("\n")))
-		case r.header.isReplacedBy(line):
+		case replacement != nil:
 			sendRows()
-			r.replaceHeader(line)
+			r.replaceHeader(replacement)
 		case r.header.addLine(line):
 			r.saveCheckpoint()
 		default:

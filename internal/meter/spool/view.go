@@ -21,6 +21,8 @@ const maxWindowRowCount = 120_000
 type View struct {
 	// Digest changes with the content.
 	Digest [sha256.Size]byte
+	// IntervalDigest changes with the readings of [Spool.AddReadings]. It is zero if there is neither their log nor a table.
+	IntervalDigest [sha256.Size]byte
 
 	spool    *Spool
 	log      openLog
@@ -88,7 +90,7 @@ func (v *View) openFiles(names listing) error {
 
 // computeDigest needs only the ends of the files: a log grows, and every page of the table has the table's generation.
 func (v *View) computeDigest() error {
-	digest := sha256.New()
+	digest, intervalDigest := sha256.New(), sha256.New()
 	for _, s := range v.segments {
 		_, _ = fmt.Fprintln(digest, s.stem, s.name)
 	}
@@ -99,7 +101,11 @@ func (v *View) computeDigest() error {
 			if err := errors.Join(headErr, tailErr); err != nil {
 				return err
 			}
-			_, _ = fmt.Fprintf(digest, "%s %d %s%s", file.name, file.Size(), head, tail)
+			ends := fmt.Appendf(nil, "%s %d %s%s", file.name, file.Size(), head, tail)
+			if digest.Write(ends); file == v.table || v.HasIntervals() {
+				intervalDigest.Write(ends)
+				intervalDigest.Sum(v.IntervalDigest[:0])
+			}
 		}
 	}
 	digest.Sum(v.Digest[:0])

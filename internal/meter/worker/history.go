@@ -2,12 +2,14 @@ package worker
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/forecasting/weather"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -34,6 +36,11 @@ type series struct {
 	offsetSeconds int32 // from UTC, at the last hour
 	hours         []storedHour
 	channels      []storedChannel
+	// offsets is those of the zone in which the hours were read. It is empty in format 1.
+	offsets []zoneOffset
+	// intervalDigest is the [spool.View.IntervalDigest] of a former source that the hours include, apart from future readings.
+	intervalDigest     [sha256.Size]byte
+	hasFutureIntervals bool
 }
 
 type storedChannel readings.KnownChannel
@@ -66,16 +73,28 @@ func (s *storedFault) Code(c *wire.Codec) {
 	wire.Uint64(c, &s.EndSecond)
 }
 
+func (*history) MarkVersioned() {}
+
 func (h *history) Code(c *wire.Codec) {
+	var isVersion1 bool
+	c.Version1Or2(&isVersion1)
 	wire.Uint64(c, &h.erasureID)
-	wire.List(c, &h.series)
+	wire.ListFunc(c, &h.series, func(c *wire.Codec, s *series) { s.codeFields(c, isVersion1) })
 }
 
-func (s *series) Code(c *wire.Codec) {
+func (s *series) codeFields(c *wire.Codec, isVersion1 bool) {
 	c.String(&s.settingsID)
 	wire.Uint32(c, &s.offsetSeconds)
 	wire.List(c, &s.hours)
-	wire.List(c, &s.channels)
+	if wire.List(c, &s.channels); isVersion1 {
+		return
+	}
+	for index := range s.hours {
+		wire.Uint8(c, &s.hours[index].intervalMinutes)
+	}
+	wire.List(c, &s.offsets)
+	c.Fixed(s.intervalDigest[:])
+	c.Bool(&s.hasFutureIntervals)
 }
 
 // removeSeries returns the series of settingsID, which is empty if there was none.
@@ -89,13 +108,18 @@ func (h *history) removeSeries(settingsID string) series {
 }
 
 // selectSettings moves the series of options to the front, and keeps the longest others. It reports whether
-// that series has adopted hours.
+// that series has gained or lost hours.
 func (h *history) selectSettings(options *Options) (isChanged bool) {
-	current, adopted := h.removeSeries(ComputeSettingsID(options.Readings)), h.removeSeries(options.AdoptedSettingsID)
+	current := h.removeSeries(ComputeSettingsID(options.Readings))
+	if zone := options.Readings.TimeZone; zone != nil {
+		isChanged = h.selectZone(&current, zone)
+	}
+	adopted := h.removeSeries(options.AdoptedSettingsID)
 	if len(current.hours) == 0 {
 		current.offsetSeconds = adopted.offsetSeconds
 	}
 	current.hours = limitHours(mergeHours(adopted.hours, current.hours, mergeLimits{firstEditableHour: noHour}), options)
+	current.offsets = listOffsets(current.hours, options.Readings.TimeZone)
 	for _, channel := range adopted.channels {
 		if !slices.ContainsFunc(current.channels, func(other storedChannel) bool { return other.Name == channel.Name }) {
 			current.channels = append(current.channels, channel)
@@ -103,7 +127,7 @@ func (h *history) selectSettings(options *Options) (isChanged bool) {
 	}
 	slices.SortStableFunc(h.series, func(a, b series) int { return cmp.Compare(len(b.hours), len(a.hours)) })
 	h.series = append([]series{current}, h.series[:min(len(h.series), maxUnusedSeriesCount)]...)
-	return len(adopted.hours) > 0
+	return isChanged || len(adopted.hours) > 0
 }
 
 // limitHours drops the oldest hours by count and not by age, so that rows with a wrong year displace only as many.
@@ -114,11 +138,15 @@ func limitHours(hours []storedHour, options *Options) []storedHour {
 
 // addReadings merges the hours of loaded from firstHour on. See [mergeLoadedHours] for isEditable.
 func (s *series) addReadings(loaded *readings.Home, firstHour clockHour, isEditable bool, options *Options) (isChanged bool) {
-	added := listHours(loaded.Hourly, firstHour)
+	added, start := listHours(loaded.Hourly, firstHour), getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
+	for index := range added {
+		added[index].intervalMinutes = loaded.InferredIntervals[added[index].hour-start]
+	}
 	merged := limitHours(mergeLoadedHours(s.hours, added, loaded, isEditable), options)
 	if slices.Equal(merged, s.hours) {
 		return false
 	}
+	s.offsets = listOffsets(merged, loaded.Hourly.Start.Location())
 	if s.hours = merged; len(added) > 0 && added[len(added)-1] == merged[len(merged)-1] {
 		_, offset := loaded.End.In(loaded.Hourly.Start.Location()).Zone()
 		s.offsetSeconds = int32(offset)

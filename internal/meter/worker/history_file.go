@@ -30,12 +30,12 @@ func (f *historyFile) openHistory(options *Options) (isLoaded bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	isAdopted := stored.selectSettings(options)
+	isChanged := stored.selectSettings(options)
 	rows, err := f.tailFile.loadRows(options.StateDirectory, &stored)
 	if err != nil {
 		return false, err
 	}
-	f.history, f.tailRows, f.isOpen, f.isUnsaved = stored, rows, true, isAdopted || f.damage != nil
+	f.history, f.tailRows, f.isOpen, f.isUnsaved = stored, rows, true, isChanged || f.damage != nil
 	return true, nil
 }
 

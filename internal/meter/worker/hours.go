@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -34,8 +35,11 @@ type storedHour struct {
 	kWh  float32
 	// isInFile is false once a load has had later hours but not this one, as after a rotation.
 	isInFile bool
+	// intervalMinutes is that of [readings.Home.InferredIntervals].
+	intervalMinutes uint8
 }
 
+// Code omits intervalMinutes, which the series appends.
 func (s *storedHour) Code(c *wire.Codec) {
 	wire.Uint32(c, &s.hour)
 	c.Float32(&s.kWh)
@@ -52,7 +56,7 @@ func listHours(series *readings.Hourly, firstHour clockHour) []storedHour {
 	hours, start := make([]storedHour, 0, len(series.KWh)), getFirstHour(weather.ConvertToDate(series.Start))
 	for index, kWh := range series.KWh {
 		if hour := start + clockHour(index); hour >= firstHour && !math.IsNaN(float64(kWh)) {
-			hours = append(hours, storedHour{hour, kWh, true})
+			hours = append(hours, storedHour{hour: hour, kWh: kWh, isInFile: true})
 		}
 	}
 	return hours
@@ -80,6 +84,8 @@ type mergeLimits struct {
 	firstReliableHour clockHour
 	// From firstEditableHour on, an absent row may be one that the owner has deleted from the file.
 	firstEditableHour clockHour
+	// keptHours ascend, and keep their stored values.
+	keptHours []clockHour
 }
 
 // noHour follows every hour.
@@ -96,11 +102,15 @@ func mergeHours(stored, loaded []storedHour, limits mergeLimits) []storedHour {
 		isVoid := isSameFile && next.hour-loaded[index-1].hour-1 <= maxVoidedHourCount
 		for _, absent := range stored[:count] {
 			if !isVoid || !absent.isInFile || absent.hour < limits.firstEditableHour {
-				merged = append(merged, storedHour{absent.hour, absent.kWh, false})
+				absent.isInFile = false
+				merged = append(merged, absent)
 			}
 		}
-		if isSameFile = isFound && stored[count] == next; isFound {
-			if next.hour < limits.firstReliableHour && count < len(stored)-1 { // The last stored hour may have been unfinished.
+		if isSameFile = isFound && stored[count].isInFile == next.isInFile && stored[count].kWh == next.kWh; isFound {
+			if _, isKept := slices.BinarySearch(limits.keptHours, next.hour); isKept {
+				next = stored[count]
+				next.isInFile = false
+			} else if next.hour < limits.firstReliableHour && count < len(stored)-1 { // The last stored hour may have been unfinished.
 				next = stored[count]
 			}
 			count++
@@ -110,18 +120,46 @@ func mergeHours(stored, loaded []storedHour, limits mergeLimits) []storedHour {
 	return append(merged, stored...)
 }
 
+// listCoarserHours returns the hours of added that would change a stored value with rows of a longer inferred interval. Those
+// may be single corrections at regular steps. A load that reaches the last stored hour proves its own last interval.
+func listCoarserHours(stored, added []storedHour) (hours []clockHour) {
+	if len(stored) == 0 || len(added) == 0 {
+		return nil
+	}
+	last, provenMinutes := added[len(added)-1], uint8(0)
+	if last.hour >= stored[len(stored)-1].hour {
+		provenMinutes = last.intervalMinutes
+	}
+	for _, next := range added {
+		if next.intervalMinutes <= provenMinutes {
+			continue
+		}
+		index, isFound := findHour(stored, next.hour)
+		if isFound && next.intervalMinutes > cmp.Or(stored[index].intervalMinutes, last.intervalMinutes, 60) && math.Abs(float64(next.kWh-stored[index].kWh)) > maxRoundingKWh {
+			hours = append(hours, next.hour)
+		}
+	}
+	return hours
+}
+
 // mergeLoadedHours returns stored with the changes of loaded, whose hours are added. isEditable is false for the
-// spool, from which nobody deletes a row. There, only a faulty value removes an hour.
+// spool, from which nobody deletes a row. There, only a faulty value removes an hour. It adds a warning to loaded if it keeps an hour.
 func mergeLoadedHours(stored, added []storedHour, loaded *readings.Home, isEditable bool) []storedHour {
 	start := getFirstHour(weather.ConvertToDate(loaded.Hourly.Start))
 	limits := mergeLimits{firstReliableHour: start + clockHour(loaded.FirstReliableIndex), firstEditableHour: noHour}
+	if limits.keptHours = listCoarserHours(stored, added); len(limits.keptHours) > 0 {
+		loaded.Warnings = append(loaded.Warnings, readings.Warning{Kind: readings.WarningIntervalChange, Count: len(limits.keptHours), Message: fmt.Sprintf(
+			"the stored hour of %s is kept, because its new rows are further apart than the earlier ones; to correct it, write all of its rows or add a column with their ends",
+			limits.keptHours[0].getStart(time.UTC).Format("2006-01-02 15:04"))})
+	}
 	if isEditable {
 		limits.firstEditableHour = start + clockHour(loaded.FirstCoveredIndex)
 	}
 	stored = slices.DeleteFunc(slices.Clone(stored), func(s storedHour) bool {
 		_, isFaulty := slices.BinarySearch(loaded.FaultyIndexes, int(s.hour-start))
 		_, isVoid := slices.BinarySearch(loaded.VoidIndexes, int(s.hour-start))
-		return isFaulty || isVoid && s.isInFile && s.hour >= limits.firstEditableHour
+		_, followsKeptHour := slices.BinarySearch(limits.keptHours, s.hour-1) // The last correction has no step, and so no value.
+		return isFaulty || isVoid && !followsKeptHour && s.isInFile && s.hour >= limits.firstEditableHour
 	})
 	return mergeHours(stored, added, limits)
 }

@@ -29,7 +29,7 @@ func ComputeSettingsID(options readings.Options) string {
 
 func formatSetting(value any) string {
 	switch value := value.(type) {
-	case *time.Location: // a zone has several names, and the name Local has no fixed meaning
+	case *time.Location: // a zone has several names, and the name Local has no fixed meaning; [history.selectZone] covers other years
 		offsets := make([]int, 365)
 		for dayIndex := range offsets {
 			_, offsets[dayIndex] = time.Date(2025, time.January, 1+dayIndex, 12, 0, 0, 0, value).Zone()

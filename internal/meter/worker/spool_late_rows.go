@@ -21,9 +21,6 @@ type lateRows struct {
 	lastLine int
 }
 
-// maxRepairSize limits the memory of a repair. It holds a window of 400 days of 5-minute rows, and two earlier segments.
-const maxRepairSize = 7 << 20
-
 // maxRoundingKWh bounds the difference between two exports of one hour, which may have different intervals.
 const maxRoundingKWh = 0.01
 
@@ -46,21 +43,21 @@ func (m *spoolMerge) readParts(ctx context.Context, run *spool.Run, parts []spoo
 
 // listPartHours returns the hours in which p has rows. isKnown is false if p cannot be read alone.
 func (m *spoolMerge) listPartHours(ctx context.Context, run *spool.Run, p spool.Part, options readings.Options) (hours []clockHour, isKnown bool, err error) {
-	if hours, isKnown = m.spool.partHours[p.ID]; isKnown {
-		return hours, true, nil
+	if known, isKnown := m.spool.partHours[p.ID]; isKnown {
+		return known.hours, true, nil
 	}
 	if options.DateOrder == "" {
 		options.DateOrder = m.findDateOrder(run)
 	}
 	options.RecentDayCount = math.MaxInt32
-	loaded, err := m.readParts(ctx, run, []spool.Part{p}, options, readings.Tail{})
+	loaded, err := m.readParts(ctx, run, []spool.Part{p}, options, readings.Tail{IsFinal: true})
 	if loaded == nil {
 		return nil, false, err
 	}
 	if hours = convertIndexes(loaded, loaded.RowIndexes); m.spool.partHours == nil {
-		m.spool.partHours = map[spool.PartID][]clockHour{}
+		m.spool.partHours = map[spool.PartID]rowHours{}
 	}
-	m.spool.partHours[p.ID] = hours
+	m.spool.partHours[p.ID] = rowHours{hours, loaded.SparseHours}
 	return hours, true, nil
 }
 
@@ -125,7 +122,7 @@ func (m *spoolMerge) repairHours(ctx context.Context, run *spool.Run, window []s
 		parts, count := neededParts[0], 1
 		for ; count < len(lateHours); count++ {
 			union := slices.DeleteFunc(slices.Clone(earlier), func(p spool.Part) bool { return !slices.Contains(parts, p) && !slices.Contains(neededParts[count], p) })
-			if len(union) > len(parts) && spool.MeasureParts(union, window) > maxRepairSize {
+			if len(union) > len(parts) && spool.MeasureParts(union, window) > m.spool.MaxRepairSize {
 				break
 			}
 			parts = union
@@ -145,7 +142,7 @@ func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, w
 		return nil
 	}
 	var loaded *readings.Home
-	if spool.MeasureParts(earlier, window) <= maxRepairSize {
+	if spool.MeasureParts(earlier, window) <= m.spool.MaxRepairSize {
 		if loaded, err = m.readParts(ctx, run, slices.Concat(earlier, window), options, m.history.newTail(target, readings.TailRows{})); err != nil {
 			return err
 		}
@@ -154,8 +151,7 @@ func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, w
 		if len(partial.LateIndexes) == 0 { // The window alone then decides, as it does without earlier parts.
 			return nil
 		}
-		m.repaired = lateRows{} // so that the warning stays
-		m.warnings = append(m.warnings[:min(len(m.warnings), 1)], fmt.Sprintf("the late rows of %d hours cannot be joined with their earlier rows; send all rows of those hours again, in order", len(hours)))
+		m.reportFailedRepair(len(hours))
 		return nil
 	}
 	isReloaded := func(hour clockHour) bool {
@@ -168,6 +164,11 @@ func (m *spoolMerge) reloadHours(ctx context.Context, run *spool.Run, earlier, w
 		m.history.isUnsaved = true
 	}
 	return nil
+}
+
+func (m *spoolMerge) reportFailedRepair(hourCount int) {
+	m.repaired = lateRows{} // so that the warning stays
+	m.warnings = append(m.warnings[:min(len(m.warnings), 1)], fmt.Sprintf("the late rows of %d hours cannot be joined with their earlier rows; send all rows of those hours again, in order", hourCount))
 }
 
 // retireSegments marks the segments that the saved history has. It then removes the merged ones whose hours are too old for it.

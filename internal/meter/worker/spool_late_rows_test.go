@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -58,39 +59,75 @@ func TestLateReadingOfARegisterCompletesItsHours(t *testing.T) {
 	streamWithLateReading(t, readings.Options{}, 2).expectHours(719)
 }
 
-// The step of a sparse register may start in any earlier segment.
-func TestKnownIssueLateReadingOfASparseRegisterIsIgnored(t *testing.T) {
+func TestLateReadingOfASparseRegisterChangesTwoHours(t *testing.T) {
 	t.Parallel()
-	streamWithLateReading(t, readings.Options{SparseChannels: []string{"all"}, IntervalMinutes: 60}, 0).expectHours(719, 0, 2)
+	streamWithLateReading(t, readings.Options{SparseChannels: []string{"all"}, IntervalMinutes: 60}, 0).expectHours(719)
 }
 
-func TestKnownIssueIsolatedRowsBeforeAnotherHeaderAreSkipped(t *testing.T) {
+// listSparseRows returns the readings of two registers that alternate within each day. The net import is always 1 kW.
+func listSparseRows(dayCount int) []string {
+	registers := map[string]float64{"day": 1000, "night": 500}
+	return listRows(dayCount, 15*time.Minute, func(start time.Time) string {
+		name := "night"
+		if start.Hour() >= 9 && start.Hour() < 17 {
+			name = "day"
+		}
+		registers[name] += 0.25
+		return formatChannelRow(start.Add(15*time.Minute), name, registers[name])
+	})
+}
+
+var sparseOptions = readings.Options{Values: readings.Cumulative, ImportChannels: []string{"day", "night"}, SparseChannels: []string{"all"}, IntervalMinutes: 15}
+
+func TestLateAndRepeatedSparseReadingsGiveTheHoursOfTheOrderedRows(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		f, rows, random := newSpoolFixture(t, sparseOptions), listSparseRows(16), rand.New(rand.NewPCG(seed, 1))
+		f.spool.LogSize, f.spool.MaxRepairSize = 4096, 8*4096 // A repair holds half of the rows.
+		var late []string
+		for dayIndex := range 16 {
+			batch := slices.Clone(rows[96*dayIndex:][:96])
+			if dayIndex >= 4 {
+				batch = slices.Insert(batch, random.IntN(96), rows[96+random.IntN(96*(dayIndex-1))])
+			}
+			if index := random.IntN(90); dayIndex >= 2 && dayIndex < 8 {
+				late = append(late, batch[index:index+3]...)
+				batch = slices.Delete(batch, index, index+3)
+			} else if dayIndex >= 10 {
+				batch, late = slices.Insert(batch, index, late[:3]...), late[3:]
+			}
+			f.streamRows(channelRowsHeader, batch)
+			requireNoError(t, f.updateHistory(t.Context(), f.now))
+		}
+		for range 2 {
+			f.expectHours(16*24 - 2) // Each register's first change is unknown.
+			f.restartWorker()
+			f.spool.LogSize, f.spool.MaxRepairSize = 4096, 8*4096
+		}
+	}
+}
+
+func TestLateReadingFarFromItsSparseNeighborsCounts(t *testing.T) {
+	t.Parallel()
+	f, start := newSegmentedFixture(t, sparseOptions), midnight.AddDate(0, 0, -20)
+	f.spool.MaxRepairSize = 7 * f.spool.LogSize
+	rows := listRows(20, 15*time.Minute, func(rowStart time.Time) string {
+		return formatChannelRow(rowStart, "night", 500+rowStart.Sub(start).Hours())
+	})
+	formatDayRow := func(rowIndex int, kWh float64) []string {
+		return []string{formatChannelRow(start.Add(time.Duration(rowIndex)*15*time.Minute), "day", kWh)}
+	}
+	f.streamRows(channelRowsHeader, slices.Concat(formatDayRow(0, 1000), rows[:1400], formatDayRow(1400, 1002), rows[1400:]))
+	f.expectHours(479, 3)
+	f.streamRows(channelRowsHeader, formatDayRow(700, 1001))
+	f.expectHours(479, 2, 2)
+}
+
+func TestIsolatedRowsBeforeAnotherHeaderCount(t *testing.T) {
 	t.Parallel()
 	f, rows := newSpoolFixture(t, readings.Options{IntervalMinutes: 60}), listRows(5, time.Hour, func(start time.Time) string { return formatRow(start, 1) })
 	f.streamRows(readingsHeader, slices.Concat(rows[:24], rows[96:99]))
-	f.streamRows("Second logger\n"+readingsHeader, rows[99:])
-	f.expectHours(48 - 3)
-}
-
-func TestKnownIssueUnreadIntervalsWaitWhileTheSourceIsAStream(t *testing.T) {
-	t.Parallel()
-	f := newSpoolFixture(t, readings.Options{TimeZone: midnight.Location()})
-	f.addReadings(time.Hour, listReadings(midnight.AddDate(0, 0, -2), midnight.AddDate(0, 0, -1), time.Hour)...)
-	f.streamRows(readingsHeader, listRows(1, 15*time.Minute, formatQuarterHour))
 	f.expectHours(24)
-	f.addReadings(time.Hour)
+	f.streamRows("Second logger\n"+readingsHeader, rows[99:])
 	f.expectHours(48)
-}
-
-// Mexico City had daylight saving time until 2022, and Regina had none.
-func TestKnownIssueZonesWithTheSameOffsetsIn2025ShareAHistory(t *testing.T) {
-	var settingsIDs []string
-	for _, name := range []string{"America/Mexico_City", "America/Regina"} {
-		zone, err := time.LoadLocation(name)
-		requireNoError(t, err)
-		settingsIDs = append(settingsIDs, ComputeSettingsID(readings.Options{TimeZone: zone}))
-	}
-	if settingsIDs[0] != settingsIDs[1] {
-		t.Errorf("the IDs are %q, expected equal ones", settingsIDs)
-	}
 }

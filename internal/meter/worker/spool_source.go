@@ -21,13 +21,20 @@ type spoolSource struct {
 	windows map[windowKey]windowResult
 	// repaired is the late rows that the history durably has, and partHours holds the hours in which a part has rows.
 	repaired  lateRows
-	partHours map[spool.PartID][]clockHour
+	partHours map[spool.PartID]rowHours
+}
+
+// rowHours holds the ascending hours in which a part has rows, and its [readings.Home.SparseHours].
+type rowHours struct {
+	hours    []clockHour
+	channels readings.ChannelHours
 }
 
 // windowKey identifies the rows of one load, and how they were read.
 type windowKey struct {
 	first, last           spool.PartID
 	settingsID, dateOrder string
+	isFinal               bool
 }
 
 type windowResult struct {
@@ -120,6 +127,11 @@ func (m *spoolMerge) mergeView(ctx context.Context) (err error) {
 	if m.runs, err = m.view.ListRuns(&m.Readings); err != nil {
 		return err
 	}
+	if !m.view.HasIntervals() {
+		if m.hasMerged, m.formerSpoolErr = m.mergeFormerIntervals(ctx, m.view, m.now); isReadFailure(m.formerSpoolErr) {
+			return m.formerSpoolErr
+		}
+	}
 	for index := range m.runs {
 		if err = m.mergeRun(ctx, &m.runs[index], index == len(m.runs)-1 && !m.view.HasIntervals()); isReadFailure(err) {
 			return err
@@ -192,7 +204,7 @@ func (m *spoolMerge) mergeWindow(ctx context.Context, run *spool.Run, parts []sp
 
 // mergeWithDateOrder tries again with the date order of other windows, because the days of this one may be ambiguous.
 func (m *spoolMerge) mergeWithDateOrder(ctx context.Context, run *spool.Run, parts []spool.Part, settings spool.Settings, isNewest bool) error {
-	key := windowKey{first: parts[0].ID, last: parts[len(parts)-1].ID, settingsID: settings.ID}
+	key := windowKey{first: parts[0].ID, last: parts[len(parts)-1].ID, settingsID: settings.ID, isFinal: m.isFinal(run, parts)}
 	err := m.mergeParts(ctx, run, parts, key, *settings.Options, isNewest)
 	if err != nil && !isReadFailure(err) && settings.Options.DateOrder == "" {
 		if key.dateOrder = m.findDateOrder(run); key.dateOrder != "" {
@@ -212,7 +224,13 @@ func (m *spoolMerge) findDateOrder(run *spool.Run) string {
 	return order
 }
 
+// isFinal reports whether no row of run follows parts, nor ever will.
+func (m *spoolMerge) isFinal(run *spool.Run, parts []spool.Part) bool {
+	return parts[len(parts)-1] == run.Parts[len(run.Parts)-1] && (run != &m.runs[len(m.runs)-1] || m.view.HasIntervals())
+}
+
 func (m *spoolMerge) readWindow(ctx context.Context, run *spool.Run, parts []spool.Part, options readings.Options, tail readings.Tail) (*readings.Home, error) {
+	tail.IsFinal = tail.IsFinal || m.isFinal(run, parts)
 	var loaded *readings.Home
 	if err := m.source.runRead(ctx, func(ctx context.Context) (err error) {
 		loaded, err = readings.ReadWindow(ctx, run.OpenParts(parts), options, m.now, tail)
@@ -252,7 +270,12 @@ func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spo
 		m.isClockSuspect = m.isClockSuspect || isNewest && errors.Is(err, readings.ErrNoReadings) && !parts[0].IsEmpty()
 		return err
 	}
-	if err := m.repairHours(ctx, run, parts, options, target, loaded); err != nil {
+	if loaded.SparseHours != nil {
+		loaded, err = m.repairSparseHours(ctx, run, parts, options, target, loaded)
+	} else {
+		err = m.repairHours(ctx, run, parts, options, target, loaded)
+	}
+	if err != nil {
 		return err
 	}
 	*tailRows = m.history.addLoad(target, loaded, false, m.Options)

@@ -75,6 +75,48 @@ func TestLateRowInARotatedFileRemovesNoHour(t *testing.T) {
 	f.expectHours(4 * 24)
 }
 
+func TestRegularCorrectionsInARotatedFileReplaceNoHour(t *testing.T) {
+	t.Parallel()
+	rows, start := listRows(4, 15*time.Minute, formatQuarterHour), midnight.AddDate(0, 0, -4)
+	var corrections []string
+	for _, r := range listReadings(start.Add(time.Hour), start.Add(12*time.Hour), time.Hour) {
+		corrections = append(corrections, formatRow(r.Start, 0.3))
+	}
+	for _, files := range [][][]string{{slices.Concat(rows[192:], corrections)}, {slices.Concat(corrections, rows[192:])}, {corrections, slices.Concat(corrections, rows[192:])}} {
+		f := newHomeFixture(t)
+		f.replaceRows(readingsHeader, rows[:192])
+		f.restartWorker()
+		for _, file := range files {
+			f.replaceRows(readingsHeader, file)
+		}
+		if f.expectHours(96); !strings.Contains(fmt.Sprint(f.report.ReadingsWarnings), "is kept") {
+			t.Errorf("the warnings are %q, expected one about the kept hours", f.report.ReadingsWarnings)
+		}
+	}
+}
+
+func TestHourlyRowsReplaceTheirOwnHoursAndThoseOfAWholeExport(t *testing.T) {
+	t.Parallel()
+	f, hourly := newHomeFixture(t), listRows(2, time.Hour, func(start time.Time) string { return formatRow(start, 1) })
+	quarters := listRows(1, 15*time.Minute, formatQuarterHour)
+	f.replaceRows(readingsHeader, slices.Concat(hourly[:24], quarters))
+	hourly[5], hourly[30] = formatRow(midnight.Add(-43*time.Hour), 3), formatRow(midnight.Add(-18*time.Hour), 4)
+	f.replaceRows(readingsHeader, slices.Concat(hourly[:24], quarters))
+	f.expectHours(48, 3)
+	f.replaceRows(readingsHeader, hourly)
+	f.expectHours(48, 3, 4)
+}
+
+func TestLateSparseReadingInARotatedFileReplacesNoHour(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listSparseRows(4)
+	f.Readings = sparseOptions
+	f.restartWorker()
+	f.replaceRows(channelRowsHeader, rows[:3*96])
+	f.replaceRows(channelRowsHeader, slices.Concat(rows[2*96+44:], rows[2*96+20:][:1]))
+	f.expectHours(4*24 - 2)
+}
+
 func TestChannelsFromBeforeAnErasureAreForgotten(t *testing.T) {
 	t.Parallel()
 	f, moveTime := newHomeFixture(t), midnight.AddDate(0, 0, -2)

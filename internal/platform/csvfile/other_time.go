@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// StartNames holds the [NormalizeTimeName] of the columns that state the start of an interval.
+var StartNames = []string{"intervalstart", "start", "starttime", "startdatetime", "periodstart", "hourstart", "from", "fromtime"}
+
 // OtherTimeColumn is an unused column whose name could also be that of the rows' timestamps.
 type OtherTimeColumn struct {
 	Index         int
