@@ -4,20 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 var (
 	// shortRangePattern matches a range such as 00-01 or 00.00-00.15. Its groups are the start.
-	shortRangePattern = regexp.MustCompile(`^(\d\d?)(?:[.h](\d\d))? *[-–] *\d\d?(?:[.h]\d\d)?$`)
+	shortRangePattern = lazyregexp.Define(`^(\d\d?)(?:[.h](\d\d))? *[-–] *\d\d?(?:[.h]\d\d)?$`)
 	// These split a column's name around a time of day or a range of them, or around a number.
-	clockNamePattern  = regexp.MustCompile(`(?i)^(.*?)(\d\d?:(?:.*:)?\d\d(?:[.,]\d+)?(?:[ \x{202f}]?[ap]m\b)?)(.*)$`)
-	numberNamePattern = regexp.MustCompile(`^(.*?)(\d+)(?:[.,]0+)?(\D*)$`)
+	clockNamePattern  = lazyregexp.Define(`(?i)^(.*?)(\d\d?:(?:.*:)?\d\d(?:[.,]\d+)?(?:[ \x{202f}]?[ap]m\b)?)(.*)$`)
+	numberNamePattern = lazyregexp.Define(`^(.*?)(\d+)(?:[.,]0+)?(\D*)$`)
 )
 
 // dayBlock holds the columns whose names differ only in a time of day, or only in a number.
@@ -35,17 +35,17 @@ type dayBlock struct {
 func findDayBlocks(names []string) (blocks []*dayBlock) {
 	blocksByKey := map[string]*dayBlock{}
 	for index, name := range names {
-		if match := shortRangePattern.FindStringSubmatch(name); match != nil {
+		if match := shortRangePattern().FindStringSubmatch(name); match != nil {
 			name = match[1] + ":" + cmp.Or(match[2], "00")
 		}
 		var position int32
-		match, isClock := clockNamePattern.FindStringSubmatch(name), false
+		match, isClock := clockNamePattern().FindStringSubmatch(name), false
 		if match != nil {
 			start, _, _ := csvfile.SplitPeriod(match[2])
 			if position, isClock = csvfile.ParseClock(cmp.Or(start, match[2])); !isClock {
 				continue
 			}
-		} else if match = numberNamePattern.FindStringSubmatch(name); match != nil {
+		} else if match = numberNamePattern().FindStringSubmatch(name); match != nil {
 			number, _ := strconv.ParseInt(match[2], 10, 32)
 			position = int32(number)
 		} else {

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // NEM12 is the interval data format of the Australian Energy Market Operator. A file is a sequence of
@@ -33,7 +33,7 @@ const (
 )
 
 // westernNMIPattern matches the NMIs of Western Australia's networks.
-var westernNMIPattern = regexp.MustCompile(`^(?i:WAAA|80(0[1-9]|1\d|2[01]))\w{6,7}$`)
+var westernNMIPattern = lazyregexp.Define(`^(?i:WAAA|80(0[1-9]|1\d|2[01]))\w{6,7}$`)
 
 type nem12Reader struct {
 	rows      *csvfile.Rows
@@ -95,7 +95,7 @@ func (r *nem12Reader) isLastMeterComplete() bool {
 }
 
 // channelRecordPattern matches a faulty line that has the start of a 200 record, or its unit and interval.
-var channelRecordPattern = regexp.MustCompile(`(?i)^20{0,2}(300)?(,|$)|,[km]?(w|var?)h?,\d`)
+var channelRecordPattern = lazyregexp.Define(`(?i)^20{0,2}(300)?(,|$)|,[km]?(w|var?)h?,\d`)
 
 func (r *nem12Reader) visitRecord(row []string, err error) error {
 	c := r.collector
@@ -108,7 +108,7 @@ func (r *nem12Reader) visitRecord(row []string, err error) error {
 	case c.isGrowing && r.rows.IsUnterminated():
 		c.addWarning(WarningIncompleteLine, uint32(r.rows.Line), "the last line is half-written, so it is skipped")
 		return nil
-	case channelRecordPattern.MatchString(strings.Join(row, ",")):
+	case channelRecordPattern().MatchString(strings.Join(row, ",")):
 		r.intervalMinutes = 0 // The days that follow belong to an unknown channel.
 	}
 	for index := range r.day {
@@ -139,7 +139,7 @@ func (r *nem12Reader) addRecord(row []string) error {
 	}
 	r.isEnded = row[0] == "900"
 	isUnit := func(cell string) bool {
-		return len(cell) > 1 && cell[0] > '9' && channelRecordPattern.MatchString(","+cell+",0")
+		return len(cell) > 1 && cell[0] > '9' && channelRecordPattern().MatchString(","+cell+",0")
 	}
 	if row[0] != "200" && slices.ContainsFunc(row, isUnit) || row[0] == "200" && len(csvfile.TrimEmptyCells(row)) > HoursPerDay {
 		return errors.New("a second record starts inside the line")
@@ -194,7 +194,7 @@ func (r *nem12Reader) getMarketOffset(dayMinute int32) (int16, error) {
 	switch c := r.collector; {
 	case c.TimeZone.String() == westernFixedZone:
 		return westernOffsetMinutes, nil
-	case c.TimeZone == nil && westernNMIPattern.MatchString(r.meterID), c.TimeZone != nil && c.zone.getOffset(dayMinute) == westernOffsetMinutes:
+	case c.TimeZone == nil && westernNMIPattern().MatchString(r.meterID), c.TimeZone != nil && c.zone.getOffset(dayMinute) == westernOffsetMinutes:
 		return 0, fmt.Errorf("a NEM12 file from Western Australia does not state its UTC offset; pass --time-zone %s if its days are in UTC+8, or --time-zone Etc/GMT-10 if they are in UTC+10", westernFixedZone)
 	}
 	return marketOffsetMinutes, nil

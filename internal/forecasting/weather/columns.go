@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 const absent = -1
@@ -22,11 +23,11 @@ var (
 	// minuteNames lacks min and mm, which are more often a temperature and a precipitation.
 	minuteNames = []string{"minute", "minuut", "minuto"}
 
-	temperaturePattern = regexp.MustCompile(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?` + temperatureUnitPattern)
-	irradiancePattern  = regexp.MustCompile(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)` + irradianceUnitPattern)
-	sunlightPattern    = regexp.MustCompile(`^(?:global|solar|sun|sunlight|sunshine|shortwave|sw|swdown|ssrd|rad|irr|rayonnement|straling|strahlung|einstrahlung|radiacion|insolation|power|flux|total)+(wm2)$`)
+	temperaturePattern = lazyregexp.Define(`^(?:air|outdoor|outside|mean)?(?:temperatuu?r[ae]?|temp|t2m)(?:air)?(?:2m)?(?:mean)?` + temperatureUnitPattern)
+	irradiancePattern  = lazyregexp.Define(`^(?:ghi?|irr|solarrad|globalstrahlung|einstrahlung|allskysfcswdwn|(?:global|horizontal|solar|shortwave|surface)*(?:irradiance|irradiancia|irradiation|radiation)(?:ghi|instant|mean)?)` + irradianceUnitPattern)
+	sunlightPattern    = lazyregexp.Define(`^(?:global|solar|sun|sunlight|sunshine|shortwave|sw|swdown|ssrd|rad|irr|rayonnement|straling|strahlung|einstrahlung|radiacion|insolation|power|flux|total)+(wm2)$`)
 	// sunshinePattern matches a column that the user probably expects to be read as irradiance.
-	sunshinePattern = regexp.MustCompile(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^rad$|swdo?wn|^ssrd|^sun$|(wh?|jc?)m2$`)
+	sunshinePattern = lazyregexp.Define(`rradia|radiat|radiac|insolation|solar|shortwave|stra(h)?l|rayonnement|^ghi|^dni|^rad$|swdo?wn|^ssrd|^sun$|(wh?|jc?)m2$`)
 )
 
 // columns locates the columns of a weather file. One that the file lacks has the index absent.
@@ -66,7 +67,7 @@ func findColumns(header []string) (c columns, err error) {
 		return c, errNoTimeColumn
 	}
 	var unit string
-	switch c.temperature, unit, err = findQuantity(header, "temperature_c", temperaturePattern); {
+	switch c.temperature, unit, err = findQuantity(header, "temperature_c", temperaturePattern()); {
 	case err != nil:
 		return c, err
 	case c.temperature == absent:
@@ -74,13 +75,13 @@ func findColumns(header []string) (c columns, err error) {
 	case unit != "":
 		c.temperatureUnit = unit[0]
 	}
-	c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern)
+	c.irradiance, unit, err = findQuantity(header, "irradiance", irradiancePattern())
 	if err == nil && c.irradiance == absent {
-		c.irradiance, unit, err = findQuantity(header, "irradiance", sunlightPattern)
+		c.irradiance, unit, err = findQuantity(header, "irradiance", sunlightPattern())
 	}
 	c.irradianceUnit = parseIrradianceUnit(unit)
 	if err == nil && c.irradiance == absent {
-		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern.MatchString(csvfile.NormalizeName(name)) }); index != absent {
+		if index := slices.IndexFunc(header, func(name string) bool { return sunshinePattern().MatchString(csvfile.NormalizeName(name)) }); index != absent {
 			err = fmt.Errorf("column %.40q is not known to be global irradiance in W/m²; if it is, rename it irradiance, and otherwise convert or delete it", header[index])
 		}
 	}

@@ -86,7 +86,7 @@ func readSamples(input io.Reader, zone *time.Location, dateOrder string) (*table
 	r.timestamps = csvfile.TimestampParser{DateOrder: dateOrder, Remedy: "write the dates in the form 2026-01-31"}
 	r.numbers = csvfile.NewNumberParser("", r.rows.Separator, "write the numbers in the form 1234.5")
 	r.qualities = map[int][]int{
-		r.temperature: listQualityColumns(r.rows.Header, r.temperature, irradiancePattern), r.irradiance: listQualityColumns(r.rows.Header, r.irradiance, temperaturePattern),
+		r.temperature: listQualityColumns(r.rows.Header, r.temperature, irradiancePattern()), r.irradiance: listQualityColumns(r.rows.Header, r.irradiance, temperaturePattern()),
 	}
 	_, r.isOpenMeteo = r.rows.FindOpenMeteoOffset()
 	var err error

@@ -3,12 +3,12 @@ package weather
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // The patterns of units match normalized text.
@@ -27,8 +27,8 @@ const (
 )
 
 var (
-	temperatureUnitCell = regexp.MustCompile(`^` + temperatureUnitPattern)
-	irradianceUnitCell  = regexp.MustCompile(`^` + irradianceUnitPattern)
+	temperatureUnitCell = lazyregexp.Define(`^` + temperatureUnitPattern)
+	irradianceUnitCell  = lazyregexp.Define(`^` + irradianceUnitPattern)
 )
 
 // irradianceUnit converts a column's values to W/m², or to the Wh/m² of each interval if isEnergy is set.
@@ -62,7 +62,7 @@ func (r *tableReader) applyUnitsRow(row []string) (isUnitsRow bool, err error) {
 		}
 		return csvfile.NormalizeName(row[index])
 	}
-	temperature, irradiance := temperatureUnitCell.FindStringSubmatch(getCell(r.temperature)), irradianceUnitCell.FindStringSubmatch(getCell(r.irradiance))
+	temperature, irradiance := temperatureUnitCell().FindStringSubmatch(getCell(r.temperature)), irradianceUnitCell().FindStringSubmatch(getCell(r.irradiance))
 	hasKnownUnit := temperature != nil && temperature[1] != "" || irradiance != nil && irradiance[1] != ""
 	isTextBelowHeader := r.rowCount == 0 && strings.ContainsFunc(getCell(r.temperature)+getCell(r.irradiance), unicode.IsLetter)
 	if !hasKnownUnit && !isTextBelowHeader || slices.ContainsFunc(row, csvfile.StartsWithDate) {

@@ -41,6 +41,18 @@ func EvictProgram() {
 	for range evictionCount {
 		ReleaseMemory() // also finishes any collection, which would map pages again
 		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+		splitMappedFolios()
+	}
+}
+
+// splitMappedFolios makes the kernel split the large folios that only this process has mapped, by advice on one page of each.
+// Eviction cannot drop those that hold the code which requests it.
+func splitMappedFolios() {
+	const folioSize = 2 << 20
+	for _, m := range getProgramMappings() {
+		for address := m.start; address < m.end; address = address&^(folioSize-1) + folioSize {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, uintptr(os.Getpagesize()), unix.MADV_COLD) // needs Linux 5.4
+		}
 	}
 }
 

@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding"
+
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 const (
@@ -22,13 +23,13 @@ const (
 )
 
 var (
-	documentPattern = regexp.MustCompile(`(?i)^read[-_ ]?me(\PL|$)|\.pdf$`)
+	documentPattern = lazyregexp.Define(`(?i)^read[-_ ]?me(\PL|$)|\.pdf$`)
 	// dataNamePattern also matches a rotated file, such as readings.csv.1.
-	dataNamePattern = regexp.MustCompile(`(?i)\.(csv|tsv|xml|nem12|gz)[-._\d]*$`)
+	dataNamePattern = lazyregexp.Define(`(?i)\.(csv|tsv|xml|nem12|gz)[-._\d]*$`)
 	// dataLinePattern matches a line that ends in a number, or has a cell with one, after a separator.
-	dataLinePattern = regexp.MustCompile(`(?m)^.*[,;\t|] *"?[-+]?[\d.,]*\d"? *([,;\t|\r].*)?$`)
+	dataLinePattern = lazyregexp.Define(`(?m)^.*[,;\t|] *"?[-+]?[\d.,]*\d"? *([,;\t|\r].*)?$`)
 	// timePattern matches a time of day, a date or a Unix time.
-	timePattern = regexp.MustCompile(`\d:\d\d|\d[-/.]\w+[-/.]\d\d|\d{8}`)
+	timePattern = lazyregexp.Define(`\d:\d\d|\d[-/.]\w+[-/.]\d\d|\d{8}`)
 )
 
 // MemberError is an error of [OpenText] that one member of a ZIP archive can cause.
@@ -64,7 +65,7 @@ func selectMembers(files []*zip.File, skipMember func(name string, isData bool) 
 		return nil, errors.New("the file is a spreadsheet; save it as CSV")
 	}
 	files = slices.DeleteFunc(files, func(f *zip.File) bool {
-		return f.FileInfo().IsDir() || strings.HasPrefix(path.Base(f.Name), ".") || documentPattern.MatchString(path.Base(f.Name))
+		return f.FileInfo().IsDir() || strings.HasPrefix(path.Base(f.Name), ".") || documentPattern().MatchString(path.Base(f.Name))
 	})
 	if index := slices.IndexFunc(files, func(f *zip.File) bool { return strings.EqualFold(path.Ext(f.Name), ".zip") }); index >= 0 {
 		return nil, MemberError{fmt.Errorf("the ZIP archive contains the archive %.80q; extract it", files[index].Name)}
@@ -89,7 +90,7 @@ func selectMembers(files []*zip.File, skipMember func(name string, isData bool) 
 // isDataMember goes by the extension. Another file is data if several of its first lines, and a third of them, have a
 // time and a cell with a number. A text file is also data if a third of its start is digits.
 func isDataMember(member *zip.File) bool {
-	if dataNamePattern.MatchString(member.Name) {
+	if dataNamePattern().MatchString(member.Name) {
 		return true
 	}
 	head, err := io.ReadAll(io.LimitReader(&lineEndingReader{source: &memberReader{member: member, fallback: encoding.Nop}}, 4096))
@@ -98,7 +99,7 @@ func isDataMember(member *zip.File) bool {
 	if err != nil || slices.Contains([]string{".txt", ".dat", ""}, strings.ToLower(path.Ext(member.Name))) && 3*digitCount > len(head) {
 		return true
 	}
-	rowCount := len(slices.DeleteFunc(dataLinePattern.FindAllString(text, -1), func(line string) bool { return !timePattern.MatchString(line) }))
+	rowCount := len(slices.DeleteFunc(dataLinePattern().FindAllString(text, -1), func(line string) bool { return !timePattern().MatchString(line) }))
 	return !strings.Contains(text, "\x00") && strings.IndexAny(text, "<{[") != 0 && rowCount > 1 && 3*rowCount > strings.Count(text, "\n")
 }
 

@@ -3,7 +3,6 @@ package csvfile
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +10,8 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 const (
@@ -35,34 +36,34 @@ var summerTimeRegions = map[string]string{
 
 var (
 	// titleZonePattern matches a title such as "Time zone: UTC" or "All times are in UTC".
-	titleZonePattern = regexp.MustCompile(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
+	titleZonePattern = lazyregexp.Define(`(?i)(time[ _]?zone|times(tamps)?( are)?( in)?)\W*utc[^\w+-]*$`)
 	// zoneNamePattern matches a region (group 1), an offset (group 2 or 3), UTC or GMT.
-	zoneNamePattern = regexp.MustCompile(`\b([A-Z][a-z]+(?:/[A-Z][\w+-]*)+)|` +
+	zoneNamePattern = lazyregexp.Define(`\b([A-Z][a-z]+(?:/[A-Z][\w+-]*)+)|` +
 		`(?i:(?:time[ _]?zone|zeitzone|tijdzone|tz|utc|gmt)(?:[ _]?offset)?[ :=]*([-+]\d{1,4}(?::\d\d)?)|([-+]\d\d:\d\d)|(?:\b|_)(?:utc|gmt)(?:\b|_))`)
 	// titleClockPattern matches a time of day with its own offset, if any.
-	titleClockPattern = regexp.MustCompile(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt)?([-+][\d:]+)?`)
+	titleClockPattern = lazyregexp.Define(`(?i)(^|[^-+\d])\d\d?:\d\d[\d:.]*( ?[ap]m)? ?\(?(utc|gmt)?([-+][\d:]+)?`)
 	// denialPattern matches a statement such as "DST,No", "Ignore DST,Yes" or "Not adjusted for daylight saving".
-	denialPattern = regexp.MustCompile(statementStart + `((adjust(ed)? for |observes? |uses? )?` + daylightSavingName + `\W+(no|none|false|off|disabled|ignored|nein|nee|not (applied|observed|used))` + statementEnd +
+	denialPattern = lazyregexp.Define(statementStart + `((adjust(ed)? for |observes? |uses? )?` + daylightSavingName + `\W+(no|none|false|off|disabled|ignored|nein|nee|not (applied|observed|used))` + statementEnd +
 		`|ignore ` + daylightSavingName + `\W+(yes|true)|([a-z]+ )*(no|without|(not|never|no) (adjusted|adjustments?|corrected) for|not (observe|use|include)) ` + daylightSavingName + `(\W+(yes|true)|\W*$| *[;.()]))`)
 	// standardTimePattern matches a statement such as "Times in EST", and captures the zone's abbreviation or name, if any.
 	// "Time zone: Eastern Standard Time" and "Time zone: CET" do not match, because Windows and IANA give those names to zones with daylight saving time.
-	standardTimePattern = regexp.MustCompile(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
+	standardTimePattern = lazyregexp.Define(statementStart + `(?:(?:` + timesSubject + `|time ?zone\W+)(?:((?:a[cew]|nz|[cemp])st)|(cet)` + allYearSuffix + `)|` +
 		timesSubject + `((?:australian )?(?:eastern|central|western|mountain|pacific|new zealand) standard time)|(?:` + timesSubject + `(?:local )?|local )(?:standard|winter) time)(?:` + allYearSuffix + `)?` + statementEnd)
 	// summerZonePattern matches the end of a title such as "Times in EST (EDT in summer)", and captures the standard time.
-	summerZonePattern = regexp.MustCompile(`(?i)(\w+) ?[,;(] ?(?:(?:a[ce]|nz|[cemp])dt|cest) (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
+	summerZonePattern = lazyregexp.Define(`(?i)(\w+) ?[,;(] ?(?:(?:a[ce]|nz|[cemp])dt|cest) (?:in|during) (?:the )?(?:summer|daylight[ -]?savings?|dst)(?: ?time)?\W*$`)
 	// variableLabels name a cell of a title that differs between a file's sections in any notation.
 	variableLabels = strings.Fields(`date day week month quarter year period page total sum datum tag woche kw monat quartal jahr zeitraum
 		abrechnungsmonat abrechnungszeitraum seite summe maand jaar periode totaal mois annee mes periodo mese anno
 		days tage ano miesiac okres rok mesic obdobi manad maned ar kuukausi vuosi jakso invoice rechnung factuur facture factura fattura faktura`)
 	// variablePattern matches what differs between the titles of a file's sections: dates, times, totals and page numbers.
-	variablePattern = regexp.MustCompile(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d[-/.]\d\d\b|\b(\d\d?[-/.]|q[1-4]\W?)20\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
+	variablePattern = lazyregexp.Define(`(?i)\b\d{4}([-/.]\d\d?){2}|\b(\d\d?[-/.]){2}\d{2,4}\b|\b20\d\d[-/.]\d\d\b|\b(\d\d?[-/.]|q[1-4]\W?)20\d\d\b|\d\d?:\d\d(:\d\d)?|\b(page|day|week|rows|records|total[\pL ]*)\W*\d[\d.,]*|` +
 		`(\b\d\d?\w{0,2}[ .-]+)?\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|(nov|dec)(ember)?)\b(\W+\d\d?(st|nd|rd|th)?\b)?(\W+20\d\d\b)?|` +
 		`\b(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?\b`)
 )
 
 // HasUTCTitle reports whether a title row says that the timestamps are in UTC.
 func (r *Rows) HasUTCTitle() bool {
-	return slices.ContainsFunc(r.Titles, func(row []string) bool { return titleZonePattern.MatchString(strings.Join(row, " ")) })
+	return slices.ContainsFunc(r.Titles, func(row []string) bool { return titleZonePattern().MatchString(strings.Join(row, " ")) })
 }
 
 // FindOpenMeteoOffset returns the UTC offset in the title rows of an Open-Meteo export.
@@ -103,10 +104,10 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 		if region != nil {
 			zones = append(zones, TitleZone{Location: region, Title: title, line: r.titleLines[index], text: strings.Trim(fullText[len(text):], " ,")})
 		}
-		if statement := cmp.Or(standardTimePattern.FindString(text), denialPattern.FindString(text)); statement != "" && homeZone != nil {
+		if statement := cmp.Or(standardTimePattern().FindString(text), denialPattern().FindString(text)); statement != "" && homeZone != nil {
 			standardZones = append(standardZones, TitleZone{Location: findStandardZone(text, homeZone), Title: title, line: r.titleLines[index], text: strings.Trim(statement, " ,;:.()")})
 		}
-		for _, match := range zoneNamePattern.FindAllStringSubmatch(titleClockPattern.ReplaceAllString(strings.Join(title, " "), " "), maxTitleRowCount) {
+		for _, match := range zoneNamePattern().FindAllStringSubmatch(titleClockPattern().ReplaceAllString(strings.Join(title, " "), " "), maxTitleRowCount) {
 			s := scanner("UTC" + match[2] + match[3])
 			location, err := time.LoadLocation(match[1]) // The empty name is UTC.
 			if minutes, _ := s.scanOffset(); minutes != 0 {
@@ -133,7 +134,7 @@ func (r *Rows) ListTitleZones(homeZone *time.Location, isSkipped func(title []st
 // removeSummerZone removes a match of summerZonePattern from text if it describes homeZone or the timestamps.
 // If it describes only the timestamps, region is a zone with that standard time and daylight saving time.
 func removeSummerZone(text string, homeZone *time.Location) (remainder string, region *time.Location) {
-	match := summerZonePattern.FindStringSubmatch(text)
+	match := summerZonePattern().FindStringSubmatch(text)
 	if match == nil || homeZone == nil {
 		return text, nil
 	}
@@ -142,7 +143,7 @@ func removeSummerZone(text string, homeZone *time.Location) (remainder string, r
 		return strings.TrimSuffix(text, match[0]), nil
 	}
 	// standardTimePattern matches CET only before allYearSuffix.
-	isStatement := standardTimePattern.MatchString(text) || name == "CET" && standardTimePattern.MatchString(strings.TrimSuffix(text, match[0])+"CET all year")
+	isStatement := standardTimePattern().MatchString(text) || name == "CET" && standardTimePattern().MatchString(strings.TrimSuffix(text, match[0])+"CET all year")
 	if regionName, isKnown := summerTimeRegions[name]; isKnown && isStatement {
 		if region, err := time.LoadLocation(regionName); err == nil {
 			return strings.TrimSuffix(text, match[0]), region
@@ -168,7 +169,7 @@ func resolveAbbreviation(name string, homeZone *time.Location) string {
 // findStandardZone returns the zone that text names as the standard time of the timestamps, or nil.
 // homeZone resolves abbreviations with several meanings, such as CST in China and EST in Australia.
 func findStandardZone(text string, homeZone *time.Location) *time.Location {
-	name := standardTimePattern.ReplaceAllString(standardTimePattern.FindString(text), "$1$2$3")
+	name := standardTimePattern().ReplaceAllString(standardTimePattern().FindString(text), "$1$2$3")
 	if words := strings.Fields(name); len(words) > 1 {
 		name = ""
 		for _, word := range words {
@@ -225,7 +226,7 @@ func (z *TitleZone) NewConflictError(titleRemedy, localRemedy string) error {
 // apart from its dates and amounts.
 func (r *Rows) IsTitleRow(row []string) bool {
 	maskVariables := func(cells []string) string {
-		return variablePattern.ReplaceAllString(strings.TrimPrefix(strings.Join(TrimEmptyCells(cells), "\t"), "\ufeff"), "")
+		return variablePattern().ReplaceAllString(strings.TrimPrefix(strings.Join(TrimEmptyCells(cells), "\t"), "\ufeff"), "")
 	}
 	if row = TrimEmptyCells(row); len(row) == 1 && !valuePattern.MatchString(row[0]) {
 		return true
