@@ -53,14 +53,29 @@ An admission rate that follows the throughput lags by one transfer, which is 12 
 
 ## Results
 
-Behind the 15 ms queue, the chosen rule took 56 and 66 s without an election or a degraded member, with 12% of the inbound packets dropped.
-Earlier versions took 64 s with the shard's leader killed after 15 s, and 70 s for a whole round at 100 Mbit/s, against 132 s and three elections before the deals had windows.
+The aim was twice the time that the bytes need, which is 69 s, or 72 s for the whole round at 100 Mbit/s. Unless stated, no run had an unexplained election or a degraded member, and at least 99.9% of the meters got a receipt.
+
+| Case | Before | Now |
+|---|---|---|
+| A queue of 100 ms; of 1,000 ms | No result in 138 s; not run | 49; 47 s |
+| A queue of 15 ms | Not run | 56 and 66 s, with 12% of the inbound packets dropped |
+| A queue of 3 ms | Not run | **136 s, 5 elections, 4 degraded members** |
+| The shard's leader is killed after 15 s | Not run | 55 s |
+| Slow fleets: 100 kbit/s; 2 Mbit/s | No result in 138 s | **78; 71 s** |
+| The whole round at 100 Mbit/s | 124 s | **74 and 84 s;** 132 s and three elections while only the deals had no windows |
+| No limit, whole round, three alternating runs | 17.2, 15.7 and 17.2 s | 17.6, 15.7 and 16.1 s |
+| The same from the uploads on | 7.4, 6.7 and 7.7 s | 7.6, 7.5 and 7.3 s |
+| No limit, the fleet on 100 kbit/s | 33 s | 34 s |
+| No limit, one server loses 10% of its packets | 23 s | 17 s |
+
+The meters' processor time limits the last four rows, so they would hide a small cost at a saturated server. The three slow cases miss the aim. The slowest meter on 100 kbit/s needs about 20 s after its admission,
+and the aim at 100 Mbit/s omits the review's 340 MB.
 
 ## Cost and limits
 
 - The probes take about 2 Mbit/s per direction and server with three replicas, and end 5 s after the last transfer.
 - A window starts at four transfers. It needs a few probes to open for fast meters, and about 3 s for 500 slow ones.
-- A policer without a queue is not detected, nor is a bottleneck that only the meters' traffic passes. Both still overload the link.
+- A policer or a queue of a few milliseconds is not detected, nor is a bottleneck that only the meters' traffic passes. Both still overload the link.
 - Other traffic that keeps the server's queue full holds the windows at one transfer. A replica that catches up does so for its duration.
 - Degradation and the lag rule are unchanged. They fired no more once the links had room, except that a follower still stops serving for some seconds in some runs, and its meters then send again.
 - Retries do not slow down further. A charged meter still redials about every 5 s, but its transfer now waits for the window.
