@@ -32,8 +32,20 @@ These options were not built:
 
 ## Results
 
-These are single runs on two busy cores. `narrowband.toml` with 2,667 online meters took 534 s. 39% of its NB-IoT meters got a receipt, and no eligible meter was charged without one.
-On real TCP, 40 meters on 100 kbit/s in each direction had 22 receipts, and 8 withdrew.
+These are single runs on two busy cores. `narrowband.toml` with 2,667 online meters took 534 and 555 s. 39% and 33% of its NB-IoT meters got a receipt, and no eligible meter was charged without one.
+
+| Real TCP, 100 kbit/s | Fixes of [stalled transfers](bugs/stalled-body-was-sent-again.md) | Receipts | Charged without one | The tester's count before |
+|---|---|---|---|---|
+| 40 meters, 6 min | None | 22 | 0 | 23 and 15 |
+| | Status 429 | 23 | 3 | |
+| | Both | 21 | 0 | |
+| 67 meters, 8 min | Status 429 | 26 | 2 | 19 |
+| 40 meters, and a machine killed after 100 s | Status 429 | 13 | **14** | 32 |
+| 40 meters on one channel | Status 429 | 7 | **5** | 9 |
+
+The former rule also had a run without any loss, and 9 receipts: 20 meters had joined without a turn, and withdrew together. The round of 67 meters took 590 s, of which 127 preceded the uploads.
+The bold rows are open bugs. A killed replica's meters send everything again. On one channel, acknowledgments wait behind the meter's own bytes, and meters without a turn kept abandoning their connections after the 10 s of
+[a charged session](sealing-on-the-roster.md). The probe was about 30% too optimistic behind the token buckets of these runs.
 
 ## Cost
 
