@@ -24,23 +24,32 @@ func loadStreamFiles(t *testing.T, directory string) (contents []string) {
 
 func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 	const first, title = testHeader + row1, "Time zone: UTC\n"
+	const wideHeader, wideRow, dateRow = "meter," + testHeader, "m7," + row2, "2026-01-01,01:00,2\n"
 	for name, c := range map[string]struct {
 		input    string
 		expected []string // nil for the whole input
 	}{
-		"other unit":             {first + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
-		"other time column":      {first + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
-		"earlier title":          {title + first + "time,wh\n" + row2, []string{title + first, title + "time,wh\n" + row2}},
-		"new title":              {first + title + "time,wh\n" + row2, []string{first + title, title + "time,wh\n" + row2}},
-		"torn row":               {first + row2[:22] + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
-		"torn after a separator": {first + row2[:21] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
-		"torn word":              {first + row2[:21] + "unavtime,wh\n" + row2, []string{first, "time,wh\n" + row2}},
-		"torn year":              {first + "20timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
-		"torn row, other name":   {first + row2[:22] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
-		"torn row, same header":  {input: first + row2[:22] + testHeader + row2},
-		"same header":            {input: first + testHeader + row2},
-		"damaged header":         {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
-		"log message":            {input: first + "timeout, retrying\n" + row2},
+		"other unit":                   {first + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"other time column":            {first + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"earlier title":                {title + first + "time,wh\n" + row2, []string{title + first, title + "time,wh\n" + row2}},
+		"new title":                    {first + title + "time,wh\n" + row2, []string{first + title, title + "time,wh\n" + row2}},
+		"torn row":                     {first + row2[:22] + "timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"torn after a separator":       {first + row2[:21] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn word":                    {first + row2[:21] + "unavtime,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn year":                    {first + "20timestamp,kw\n" + row2, []string{first, "timestamp,kw\n" + row2}},
+		"torn row, other name":         {first + row2[:22] + "time,wh\n" + row2, []string{first, "time,wh\n" + row2}},
+		"torn row, same header":        {input: first + row2[:22] + testHeader + row2},
+		"date and time apart":          {first + "date,time,kwh\n" + dateRow, []string{first, "date,time,kwh\n" + dateRow}},
+		"start and end":                {first + "start,end,wh\n" + row1[:21] + row2, []string{first, "start,end,wh\n" + row1[:21] + row2}},
+		"new first column":             {first + wideHeader + wideRow, []string{first + wideHeader, wideHeader + wideRow}},
+		"new first column, other unit": {first + "meter,timestamp,kw\n" + wideRow, []string{first, "timestamp,kw\n", "meter,timestamp,kw\n" + wideRow}},
+		"new first column, kWh":        {first + "meter,timestamp,kWh\n" + wideRow, []string{first, "meter,timestamp,kWh\n" + wideRow}},
+		"torn meter ID, other unit":    {wideHeader + wideRow + "m7,meter,timestamp,kw\n" + wideRow, []string{wideHeader + wideRow, "meter,timestamp,kw\n" + wideRow}},
+		"torn meter ID":                {input: wideHeader + wideRow + "m7," + wideHeader + wideRow},
+		"same header with a digit":     {input: "p1meter," + testHeader + wideRow + "p1meter," + testHeader + wideRow},
+		"same header":                  {input: first + testHeader + row2},
+		"damaged header":               {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
+		"log message":                  {input: first + "timeout, retrying\n" + row2},
 	} {
 		if c.expected == nil {
 			c.expected = []string{c.input}
@@ -66,4 +75,10 @@ func TestReplacementContinuesUnderAShorterHeader(t *testing.T) {
 		requireNoError(t, New(directory).CopyStream(t.Context(), stream))
 	}
 	expectContent(t, directory, "time,wh\n"+row1+row2)
+}
+
+func TestKnownIssueWiderHeaderAfterATornRowIsMissed(t *testing.T) {
+	directory, input := t.TempDir(), testHeader+row1+row2[:21]+"time,wh,voltage\n"+row2[:21]+"2000,230\n"
+	requireNoError(t, copyStream(t.Context(), directory, strings.NewReader(input)))
+	expectContent(t, directory, input)
 }

@@ -63,7 +63,11 @@ func (h *header) findReplacement(line []byte) []byte {
 		return nil
 	}
 	if rest := h.trimTornRow(line); rest != nil && !timePattern.Match(rest) && readings.IsTimeHeader(rest, h.options) {
-		line = rest
+		if readings.IsHeaderChange(h.lines, rest, h.options) {
+			return rest
+		} else if rowPattern.Match(line) {
+			return nil
+		}
 	}
 	if timePattern.Match(line) || !readings.IsHeaderChange(h.lines, line, h.options) {
 		return nil
@@ -71,18 +75,32 @@ func (h *header) findReplacement(line []byte) []byte {
 	return line
 }
 
+// getColumns returns the header from the line of its columns on, and the first cell of that line with its separator.
+func (h *header) getColumns() (columns, firstCell []byte) {
+	columns = h.lines[h.titleSize:]
+	return columns, columns[:bytes.IndexAny(columns, ",;\t|\n")+1]
+}
+
+// isExtendedBy reports whether names has more cells than the header, and row as many as names. Without row, further cells at the
+// start of names could be those of a torn row.
+func (h *header) isExtendedBy(names, row []byte) bool {
+	columns, firstCell := h.getColumns()
+	separator := firstCell[len(firstCell)-1:]
+	count := bytes.Count(names, separator)
+	return count > bytes.Count(columns, separator) && count == bytes.Count(row, separator) && timePattern.Match(row)
+}
+
 // trimTornRow returns the end of line that may be a header, or nil. That starts with the name of the first column, or directly
-// after a number, or has as many cells as the current one.
+// after a number, or follows a number and has as many cells as the current one.
 func (h *header) trimTornRow(line []byte) []byte {
-	columns := h.lines[h.titleSize:]
-	firstCell := columns[:bytes.IndexAny(columns, ",;\t|\n")+1]
+	columns, firstCell := h.getColumns()
 	if index := bytes.Index(line, firstCell); index > 0 && rowPattern.Match(line[:index]) {
 		return line[index:]
 	}
 	if text := bytes.TrimSpace(line); len(text) == 0 || unicode.IsDigit(rune(text[len(text)-1])) { // Most rows end with a digit, and need no pattern.
 		return nil
 	}
-	if match := tornRowPattern.FindSubmatch(line); match != nil {
+	if match := tornRowPattern.FindSubmatch(line); match != nil && !bytes.HasPrefix(line, firstCell) { // The first name may have a digit.
 		return match[1]
 	}
 	separator := firstCell[len(firstCell)-1:]
@@ -90,7 +108,9 @@ func (h *header) trimTornRow(line []byte) []byte {
 	if len(cells) <= cellCount || rowPattern.Match(bytes.Join(cells[len(cells)-cellCount:], nil)) {
 		return nil
 	}
-	cells = cells[len(cells)-cellCount:]
+	if cells = cells[len(cells)-cellCount:]; !rowPattern.Match(line) && !bytes.Equal(cells[0], firstCell) {
+		return nil
+	}
 	for ; len(cells[0]) > 1; cells[0] = cells[0][1:] {
 		if rest := bytes.Join(cells, nil); readings.IsTimeHeader(rest, h.options) {
 			return rest
@@ -176,6 +196,23 @@ type streamReader struct {
 	position byte
 	// titles holds the lines since the last one with a digit at the start of a cell. They belong to a header that follows.
 	titles [][]byte
+	// candidate is the previous line if that is a later header as a whole, and otherwise nil.
+	candidate []byte
+}
+
+// applyWiderHeader calls sendRows and replaces the header if line shows that the line before it is a header with further columns.
+func (r *streamReader) applyWiderHeader(line []byte, sendRows func()) {
+	if len(bytes.TrimSpace(line)) == 0 {
+		return
+	}
+	names := r.candidate
+	if r.candidate = nil; r.header.isFinished && !rowPattern.Match(line) && readings.IsTimeHeader(line, r.header.options) {
+		r.candidate = slices.Clone(line)
+	}
+	if names != nil && r.header.isExtendedBy(names, line) {
+		sendRows()
+		r.replaceHeader(names)
+	}
 }
 
 // replaceHeader starts a header whose columns are in line. It keeps the earlier titles, which may state the zone.
@@ -243,6 +280,7 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {
 		line, err := lines.ReadSlice('\n')
 		isEnd, isLong := errors.Is(err, io.EOF), errors.Is(err, bufio.ErrBufferFull)
+		r.applyWiderHeader(line, sendRows)
 		switch replacement := r.header.findReplacement(line); {
 		case isLong && !r.header.hasColumns:
 			return fmt.Errorf("a line has over %d bytes; end each row with a line feed", bufferSize)

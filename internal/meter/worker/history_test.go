@@ -206,7 +206,7 @@ func TestDamagedHistoryIsReplacedAndALaterFormatIsKept(t *testing.T) {
 	if report := f.expectDays(30); len(report.HistoryWarnings) != 1 || f.countStoredHours() != 30*24 {
 		t.Errorf("the warnings are %q, expected one and a new history", report.HistoryWarnings)
 	}
-	requireNoError(t, store.Directory(f.StateDirectory).Save(historyName, []byte{2}))
+	requireNoError(t, store.Directory(f.StateDirectory).Save(historyName, []byte{3}))
 	f.restartWorker()
 	f.expectDays(30, "history_failed")
 	if content, err := store.Directory(f.StateDirectory).Load(historyName); len(content) != 1 {

@@ -7,14 +7,19 @@ import (
 	"time"
 )
 
+// selectZone restarts the worker in the zone with name.
+func (f *homeFixture) selectZone(name string) {
+	zone, err := time.LoadLocation(name)
+	requireNoError(f.t, err)
+	f.Readings.TimeZone = zone
+	f.restartWorker()
+}
+
 func TestLastRowsOfAnotherZoneAreNotJoined(t *testing.T) {
 	t.Parallel()
 	f, start := newHomeFixture(t), time.Date(2022, time.June, 1, 0, 0, 0, 0, time.UTC)
 	for index, name := range []string{"America/Mexico_City", "America/Regina"} {
-		zone, err := time.LoadLocation(name)
-		requireNoError(t, err)
-		f.Readings.TimeZone = zone
-		f.restartWorker()
+		f.selectZone(name)
 		var rows []string
 		for _, r := range listReadings(start.AddDate(0, 0, index), start.AddDate(0, 0, index+1), time.Hour) {
 			rows = append(rows, formatRow(r.Start, 1))
@@ -28,12 +33,6 @@ func TestLastRowsOfAnotherZoneAreNotJoined(t *testing.T) {
 func TestHoursOfAZoneWithOtherOffsetsAreKeptButNotUsed(t *testing.T) {
 	t.Parallel()
 	f, change := newHomeFixture(t), time.Date(2022, time.October, 30, 7, 0, 0, 0, time.UTC)
-	selectZone := func(name string) {
-		zone, err := time.LoadLocation(name)
-		requireNoError(t, err)
-		f.Readings.TimeZone = zone
-		f.restartWorker()
-	}
 	writeRows := func(start, end time.Time) {
 		var rows []string
 		for _, r := range listReadings(start, end, time.Hour) {
@@ -41,14 +40,14 @@ func TestHoursOfAZoneWithOtherOffsetsAreKeptButNotUsed(t *testing.T) {
 		}
 		f.replaceRows(readingsHeader, rows)
 	}
-	selectZone("America/Mexico_City")
+	f.selectZone("America/Mexico_City")
 	writeRows(change.AddDate(0, 0, -3), change.AddDate(0, 0, 1))
 	writeRows(change.AddDate(0, 0, 1), change.AddDate(0, 0, 2))
 	for _, step := range []struct {
 		name      string
 		hourCount int
 	}{{"America/Regina", 47}, {"Mexico/General", 119}, {"America/Regina", 47}, {"America/Regina", 47}} {
-		selectZone(step.name)
+		f.selectZone(step.name)
 		f.expectHours(step.hourCount)
 	}
 	f.AdoptedSettingsID = regexp.MustCompile(`\S+$`).FindString(strings.Join(f.report.HistoryWarnings, ""))
