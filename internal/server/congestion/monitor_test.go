@@ -105,7 +105,7 @@ func TestMonitorLimitsUploadsOnlyForItsOwnCongestion(t *testing.T) {
 			}
 			for range transferCount {
 				go func() {
-					if _, err := w.Acquire(t.Context(), false); err == nil {
+					if _, err := w.Acquire(t.Context(), false, 0); err == nil {
 						admittedCount.Add(1)
 					}
 				}()

@@ -24,6 +24,9 @@ const (
 	congestionMemory = 3 * time.Second
 	// reservationTimeout frees the slot of a client that does not start its transfer.
 	reservationTimeout = time.Second
+	// Waiters are admitted at minByteRate even beyond the limit, on average over minRateInterval. That is a tenth of the smallest supported link,
+	// so congestion that lasts at this rate has another cause, and one transfer at a time would stall a fleet of slow meters.
+	minByteRate, minRateInterval = 10e6 / 8, time.Second
 )
 
 // A Window is a FIFO semaphore for the transfers of one direction. It has no limit before [Window.Enable], and is safe for concurrent use.
@@ -31,7 +34,7 @@ type Window struct {
 	mutex                  sync.Mutex
 	limit                  float64
 	usedCount              int
-	urgentWaiters, waiters list.List // of chan struct{}, oldest first
+	urgentWaiters, waiters list.List // of waiter, oldest first
 	isPaused               bool
 	onUse                  func() // unless nil, is called at each acquisition
 
@@ -40,6 +43,12 @@ type Window struct {
 
 	clearCount   int // consecutive clear probes
 	decreaseTime time.Time
+	minRateTime  time.Time // until which the admitted waiters amount to minByteRate
+}
+
+type waiter struct {
+	admitted chan struct{}
+	size     int
 }
 
 // NewWindow returns a window without a limit.
@@ -70,6 +79,7 @@ func (w *Window) AdjustLimit(isCongested bool) {
 	}
 	w.peakCount, w.endedCount = w.usedCount, 0
 	w.admitWaitersLocked()
+	w.admitWhileLocked(func(next waiter) bool { return next.size > 0 && time.Now().After(w.minRateTime) })
 }
 
 // SetPaused starts or ends a time in which only urgent transfers are admitted.
@@ -104,7 +114,11 @@ func (w *Window) addTransferLocked() {
 }
 
 func (w *Window) admitWaitersLocked() {
-	for w.hasRoomLocked() {
+	w.admitWhileLocked(func(waiter) bool { return w.hasRoomLocked() })
+}
+
+func (w *Window) admitWhileLocked(isAdmissible func(next waiter) bool) {
+	for {
 		queue := &w.urgentWaiters
 		if queue.Len() == 0 && !w.isPaused {
 			queue = &w.waiters
@@ -112,9 +126,16 @@ func (w *Window) admitWaitersLocked() {
 		if queue.Len() == 0 {
 			return
 		}
-		admitted, _ := queue.Remove(queue.Front()).(chan struct{})
+		next, _ := queue.Front().Value.(waiter)
+		if !isAdmissible(next) {
+			return
+		}
+		queue.Remove(queue.Front())
 		w.addTransferLocked()
-		close(admitted)
+		now := time.Now()
+		surplus := min(max(w.minRateTime.Sub(now), -minRateInterval), minRateInterval)
+		w.minRateTime = now.Add(surplus + time.Duration(next.size)*time.Second/minByteRate)
+		close(next.admitted)
 	}
 }
 
@@ -131,14 +152,15 @@ func (w *Window) TryAcquire() *Slot {
 }
 
 // Acquire waits until the window has room, or ctx is done. An urgent transfer waits ahead of the others.
-func (w *Window) Acquire(ctx context.Context, isUrgent bool) (*Slot, error) {
+// size is the transfer's bytes for minByteRate. With zero, it never exceeds the limit.
+func (w *Window) Acquire(ctx context.Context, isUrgent bool, size int) (*Slot, error) {
 	admitted, queue, slot := make(chan struct{}), &w.waiters, &Slot{window: w, isHeld: true}
 	if isUrgent {
 		queue = &w.urgentWaiters
 	}
 	w.mutex.Lock()
 	w.onUse()
-	element := queue.PushBack(admitted)
+	element := queue.PushBack(waiter{admitted, size})
 	w.admitWaitersLocked()
 	w.mutex.Unlock()
 	select {

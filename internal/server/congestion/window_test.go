@@ -31,7 +31,7 @@ func runUploads(t *testing.T, w *Window, rates []float64, capacity float64) (max
 	defer meters.Wait()
 	for _, rate := range rates {
 		meters.Go(func() {
-			slot, _ := w.Acquire(t.Context(), false) // the context outlasts the loop
+			slot, _ := w.Acquire(t.Context(), false, 0) // the context outlasts the loop
 			admitted <- &upload{rate: rate, slot: slot}
 		})
 		synctest.Wait()
@@ -101,13 +101,32 @@ func TestOnlyUrgentTransferPassesAPause(t *testing.T) {
 		w.SetPaused(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		urgent, urgentErr := w.Acquire(ctx, true)
+		urgent, urgentErr := w.Acquire(ctx, true, 0)
 		urgent.Release()
 		urgent.Release()
-		if _, err := w.Acquire(ctx, false); err == nil || urgentErr != nil || w.TryAcquire() != nil || w.IsInUse() {
+		if _, err := w.Acquire(ctx, false, 0); err == nil || urgentErr != nil || w.TryAcquire() != nil || w.IsInUse() {
 			t.Errorf("the errors are %v for an ordinary transfer and %v for an urgent one, and IsInUse is %t", err, urgentErr, w.IsInUse())
 		}
 	})
+}
+
+func TestLastingCongestionAdmitsTheMinimumRate(t *testing.T) {
+	const size, duration = 125_000, 20 * time.Second
+	for isPaused, expectedCount := range map[bool]int{false: 200, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newEnabledWindow()
+			w.SetPaused(isPaused)
+			for range 1000 {
+				go func() { _, _ = w.Acquire(t.Context(), false, size) }() // no transfer ends
+			}
+			for start := time.Now(); time.Since(start) < duration; w.AdjustLimit(true) {
+				time.Sleep(5 * maxQueueingDelay)
+			}
+			if count := w.usedCount; count < expectedCount || count > expectedCount*11/10 {
+				t.Errorf("%d transfers are admitted when isPaused is %t, expected about %d", count, isPaused, expectedCount)
+			}
+		})
+	}
 }
 
 // Other traffic that keeps a queue in front of the server looks like that of its own transfers.

@@ -144,7 +144,7 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 func (s *Service) admitShares(ctx context.Context) (*congestion.Slot, error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.QueueSignalInterval)
 	defer cancel()
-	slot, err := s.publisher.Inbound.Acquire(ctx, false)
+	slot, err := s.publisher.Inbound.Acquire(ctx, false, 0)
 	if err != nil {
 		return nil, protocol.NewDeferral(dealRetryInterval, "the link has no room for further shares")
 	}
@@ -155,7 +155,7 @@ func (s *Service) admitShares(ctx context.Context) (*congestion.Slot, error) {
 // the key share that it has accepted, whose shares the coordinator then drops.
 func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 	r.state = nil // a slow reader must not keep the spare dealers' shares in memory
-	slot, err := r.call.AcquireSlot(ctx, s.publisher.Outbound)
+	slot, err := r.call.AcquireSlot(ctx, s.publisher.Outbound, 0)
 	if err != nil {
 		return err
 	}
