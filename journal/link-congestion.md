@@ -76,6 +76,6 @@ and the aim at 100 Mbit/s omits the review's 340 MB.
 - The probes take about 2 Mbit/s per direction and server with three replicas, and end 5 s after the last transfer.
 - A window starts at four transfers. It needs a few probes to open for fast meters, and about 3 s for 500 slow ones.
 - A policer or a queue of a few milliseconds is not detected, nor is a bottleneck that only the meters' traffic passes. Both still overload the link.
-- Other traffic that keeps the server's queue full holds the windows at one transfer. A replica that catches up does so for its duration.
+- Other traffic that keeps the server's queue full holds the windows at [their minimum rate](bugs/jitter-stalled-slow-meters.md). A replica that catches up does so for its duration.
 - Degradation and the lag rule are unchanged. They fired no more once the links had room, except that a follower still stops serving for some seconds in some runs, and its meters then send again.
 - Retries do not slow down further. A charged meter still redials about every 5 s, but its transfer now waits for the window.
