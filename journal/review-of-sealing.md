@@ -15,14 +15,31 @@ Two checkers compared the clients' requests with the results. No receipt was los
 | 2.5% away for 3 s, after restarts before the uploads | 2 | [1% and 2.5% lost; fixed](bugs/reconnected-meters-were-not-counted.md) |
 | 2.5% away for 16 s, with restarts once they are silent | 1 | [2.5% lost; fixed](bugs/restart-forgot-silent-meters.md) |
 | The same, with restarts while they are pending | 3 | 0.8 to 2.5% lost; an [open bug](../docs/known-issues.md#open-bugs) |
-| 25% away for 100 s, from the middle of the uploads | 2 | 10% and 11% lost; an [open bug](../docs/known-issues.md#open-bugs) |
+| 25% away for 100 s, from the middle of the uploads | 2 | [10% and 11% lost; fixed](bugs/late-absence-halved-the-quiet-period.md) |
+
+## A long absence that starts late
+
+The quiet period followed from the meters without an upload, so it halved if half of the absent ones had their receipts. Those meters are evidence too: their polls' answers stay unacknowledged.
+They now count as missing, by the lowest fraction among a shard's replicas, because one replica's dead link would otherwise hold the uploads for two minutes. These are single runs with 600 meters and dropped packets.
+
+| Attempt | Lost if 25% are away for 100 s from half of the receipts | From 85% |
+|---|---|---|
+| Count them on the connection of their check-in | 61. Only verifiers keep that connection, 59 of 532 meters | 13 |
+| Also count a connection that presents the round's receipt | 0 | 0 |
+
+A receipt is verified only once its connection is unreachable, so unsigned requests add nothing and a healthy round checks no signature. With the public links of two replicas cut, the uploads took 13 s, as before.
+
+Using the current count alone failed in virtual time: the meters with receipts answered at the end of the absence, and the seal came before any other had redialed. A lower count therefore takes effect after `MaxRetryGap`.
+
+The evidence needs a poll to end, which takes a third of the meter's wait so far, from 3 to 30 s. After uploads of over 40 s, part of it can come later than the floor of 20 s. The simulator's partitions
+drop no packets, so they do not produce it.
+
+The second round of `silent_outage.toml` failed on a busy machine with and without this change: all uploads were committed before its partition, which left no eligible meter. An earlier fault often preceded the minimum of uploads,
+which holds the phase anyway. A fifth of its meters now compute 300 times slower instead; at 60 times, one of two runs still failed.
 
 ## What is left
 
-**A long absence that starts late.** The quiet period follows from the meters without an upload, so it halves if half of the absent ones have their receipts. Those meters are evidence too: their polls' answers stay unacknowledged.
-A rule that adds them must take the minimum over a shard's replicas, or one replica's dead link would hold the uploads for two minutes. It was not tried.
-
-**Pending meters of a killed replica.** If they counted as silent for the round, every kill in a round with dropouts would cost 20 s.
+**Pending meters of a killed replica.** If they counted as silent for the round, every kill in a round with dropouts would cost 20 s. Counting them only after a majority's kills would avoid that, but is one more special case. Neither was tried.
 
 **The 20 s after silent dropouts.** They could run from each meter's own timeout instead of from the last upload, until under 0.5% remain. The reference round's charged dropouts are 1.2%, spread over the phase, so that would save about 40% of the phase's length.
 No rule can wait less than the absence that it covers plus a redial, which is about 17 s for 12 s. This was not measured.

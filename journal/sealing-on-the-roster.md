@@ -42,7 +42,7 @@ The prototype's 2.5 s per connection attempt would never have connected over a l
 
 ## Results
 
-With 600 meters and dropped packets, none was charged without a receipt when 2.5% were away for 1.5 s, 4% for 12 s at three starting times, or 25% for 100 s. A [review](review-of-sealing.md) lost 10% when that absence began in the middle of the uploads. The seven reproductions lost at most 0.1%, and their controls 0.2%.
+With 600 meters and dropped packets, none was charged without a receipt when 2.5% were away for 1.5 s, 4% for 12 s at three starting times, or 25% for 100 s. A [review](review-of-sealing.md) lost 10% when that absence began in the middle of the uploads, so unreachable meters with receipts now count too. The seven reproductions lost at most 0.1%, and their controls 0.2%.
 
 These are single runs with 4,000 meters on six busy cores. Idle time is the simulator's, and includes check-in.
 

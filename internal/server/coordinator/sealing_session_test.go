@@ -28,6 +28,8 @@ type absence struct {
 	dropoutCount int           // of further meters, which never upload
 	othersTime   time.Duration // in which the rest of the roster uploads
 	hasEvidence  bool          // a replica counts the meters as pending until they time out, and then as silent
+	// finishedCount is the number of further absent meters, which have their receipts. With hasEvidence, they are unreachable from the end of their polls.
+	finishedCount int
 }
 
 const absenceStart = 2 * time.Second
@@ -122,6 +124,9 @@ func countLostMeters(t *testing.T, test absence) (lostCount int) {
 				observed.shards.pending.uploadCount = lostCount
 			} else if test.hasEvidence {
 				observed.shards.pending.silentCount = lostCount
+				if age >= absenceStart+client.MinWait+protocol.SilenceTimeout && age < absenceStart+test.duration {
+					observed.shards.pending.unreachableCount = test.finishedCount
+				}
 			}
 			if next := p.chooseTransition(s, observed).command; next != nil {
 				if _, isSealed := next.(*closeUpload); !isSealed {
