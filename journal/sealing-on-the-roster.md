@@ -69,3 +69,19 @@ These are single runs with 4,000 meters on six busy cores. Idle time is the simu
 - Stolen keys can hold the window, by trickling if they exceed 1.5%, or with one upload per period.
 - Charged meters dial about every 5 s in an outage, however large the fleet is.
 - A meter of an earlier release keeps its long delays, so only the servers' half protects it.
+
+## The reference round at full size
+
+`blindcohort simulate scenarios/reference.toml` ran with 40,000 meters on one otherwise idle machine of 32 cores, alternating between the two commits.
+
+| Commit | Round, s | Receipts | CPU time of the whole run, s |
+|---|---|---|---|
+| 39375743 | 49.1, 40.1 and 39.7 | 38,062 or 38,063 | 1,398, 1,177 and 1,176 |
+| 736ee3ad | 58.5, 56.0 and 57.7 | 38,063 or 38,064 | 1,148, 1,134 and 1,187 |
+
+Each of the later rounds waited the whole 20 s after its last upload, although its dropouts are ordinary, and gained no receipt by that. The smaller runs above had not shown this.
+A build that printed the counts gave the cause. When the busiest replica was killed, 4,685 of its meters were silent, probably because they waited for this machine's processors.
+The coordinator [keeps that count](bugs/restart-forgot-silent-meters.md) for the round. They then uploaded at other replicas, but a count has no IDs, so the coordinator took the 2.9% of dropouts for them.
+
+Subtracting the later uploads would also forget meters that really are absent. If replicas reported their silent meters as a bitmap of the roster, the coordinator could remove those in its
+checkpoint of receipts. That is not built. On separate machines fewer meters should be silent, which is not measured.
