@@ -1,8 +1,9 @@
 // The upload exchange, for a meter that starts with the saved upload of the test vectors.
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import crypto, { createHash, randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { test, type TestContext } from "node:test";
+import { syncBuiltinESMExports } from "node:module";
+import { beforeEach, mock, test, type TestContext } from "node:test";
 import { computeSha256, hashTask } from "../src/digests.js";
 import { decodeMessage } from "../src/encoding.js";
 import {
@@ -41,6 +42,16 @@ const witness = computeWitness(createStatement(parameters, publicKey, ciphertext
 const seed = decodeHex(roundVectors.attempt.projectionSeed);
 const broken = new RetryableError("connection reset", "broken");
 const receiptStatus = encodeReceiptStatus(roundVectors.receipt);
+
+// An honest attempt ends early if none of its masks fits, which no script expects. Each test therefore has the same random bytes.
+let drawCount = 0;
+mock.method(crypto, "randomBytes", (size: number) =>
+  createHash("shake256", { outputLength: size }).update(String(drawCount++)).digest(),
+);
+syncBuiltinESMExports();
+beforeEach(() => {
+  drawCount = 0;
+});
 
 function saveUpload(t: TestContext, { commitmentCount = 0, ageMs = 0 } = {}): string {
   assert.ok(witness !== null);
