@@ -51,6 +51,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Identities](identities.md) | Fixed credentials for meters, and X.509 only for TLS | 138 bytes instead of 334 |
 | [Task freshness](task-freshness.md) | A floor in the credential, and a signed lease | A new meter accepted any task ever signed |
 | [Task chain](task-chain.md) | Each task lists all its ancestors | An older copy of the authority could fill a list of 256 |
+| [What a copy cannot know](authority-copies.md) | New statements in the released fields | A new credential format would stop every released meter |
 | [Task changes](task-changes.md) | Complete training continues only with a flag, and the commit refuses a recipe that loses training | A printed remedy had charged all 420 homes again |
 | [Round numbers](untimed-rounds.md) | Bind them to the meter's clock | A meter uploaded to a committee that had been known for a week |
 | [Key rotation](key-rotation.md) | One signed keyring inside every task | A stolen certificate had worked for up to a year |

@@ -17,7 +17,7 @@ Wrong clocks, a change to daylight saving time, the end of a lease, `add-shard` 
 ## Finds
 
 Four are fixed: [a halted measurement](bugs/halted-measurement-needed-a-training-round.md), [`--discard-models`](bugs/discarded-models-skipped-the-pause.md), [expiring certificates](bugs/certificates-expired-without-a-warning.md) and
-[a lasting warning](bugs/keyring-warning-outlasted-its-remedy.md). Four others are [known issues](../docs/known-issues.md). The first was shown only by its test, and the rest also on the programs. No fix was attempted for them.
+[a lasting warning](bugs/keyring-warning-outlasted-its-remedy.md). Four others are [known issues](../docs/known-issues.md). The first was shown only by its test, and the rest also on the programs. Three were [fixed later](authority-copies.md), in other ways than this table expected.
 
 | Issue | What a fix needs |
 |---|---|

@@ -52,7 +52,7 @@ func (a *Authority) Issue(role identity.Role, name string, validity time.Duratio
 		return nil, err
 	}
 	template, keyring := newTemplate(name, validity), a.trust.GetKeyring()
-	template.URIs = keyring.ListCertificateURIs()
+	template.URIs = keyring.ListCertificateURIs(name)
 	if rootExpiry := a.trust.GetCertificate().NotAfter; validity <= 0 || template.NotAfter.After(rootExpiry) {
 		return nil, fmt.Errorf("validity is %d days, expected a positive period that ends before the root expires on %s",
 			validity/Day, rootExpiry.Format(time.DateOnly))

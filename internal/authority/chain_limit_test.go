@@ -45,8 +45,8 @@ func TestFullAncestorListNeedsAnOverride(t *testing.T) {
 		override := mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{OverridesLostTasks: true}))
 		releasedtest.Check(t, registry.ChangeLease(LeaseChange{}))
 		latest := mustSucceed(registry.GetCurrentTask())
-		if count := len(latest.Chain.Ancestors); count != 1 {
-			t.Errorf("the successor of the override lists %d ancestors, expected 1", count)
+		if count := len(latest.Chain.Ancestors); count != 2 {
+			t.Errorf("the successor of the override lists %d ancestors, expected the override and its summary", count)
 		}
 		for _, stored := range []*policy.Task{first, full, override} {
 			releasedtest.Check(t, protocol.CheckTaskPublication(stored, latest))

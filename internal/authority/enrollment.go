@@ -67,7 +67,7 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 // invalid key, or an ID or key that another request or an earlier enrollment has, it records none.
 //
 // The meters refuse every task before the latest, and can be drawn from the next task on. If the fleet
-// has outgrown the latest policy, they also refuse that one, under any revocation list or lease.
+// has outgrown the latest policy, they also refuse that one, and every task that was signed without counting them.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
 	var tasks taskState
 	var enrollments enrollmentList
@@ -81,8 +81,9 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 		firstSequence = tasks.policy.Sequence + 2
 	}
 	added := enrollments[len(enrollments)-len(requests):]
+	minRevocationSequence := tasks.selectMinRevocationSequence(enrollments, firstSequence)
 	for index := range added {
-		added[index].firstSequence, added[index].minRevocationSequence = firstSequence, tasks.revocations.Sequence
+		added[index].firstSequence, added[index].minRevocationSequence = firstSequence, minRevocationSequence
 	}
 	if err := checkDistinct(enrollments); err != nil {
 		return nil, err
@@ -109,7 +110,7 @@ func (s *taskState) isOutgrownBy(enrollments enrollmentList, addedCount int) boo
 			laterCount++
 		}
 	}
-	return 2*laterCount > len(enrollments) || s.policy.CheckPopulation(s.countPopulation(enrollments, s.pilotMeters)) != nil
+	return 2*laterCount > len(enrollments) || s.checkPopulation(s.countPopulation(enrollments, s.pilotMeters), enrollments) != nil
 }
 
 // ListCredentials returns the credential of every meter, revoked or not, in order of enrollment.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
@@ -28,6 +29,9 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 			added.RevokedKeys = append(added.RevokedKeys, identity.PublicKey(key))
 		}
 	}
+	if len(names) > 0 { // no earlier revocation by any copy of the directory has the next second
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	}
 	for _, name := range names {
 		if err := checkNodeName(name); err != nil {
 			return err
@@ -37,9 +41,10 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 	return r.extendPublishableKeyring(&added, r.authority.receiptSeed)
 }
 
-// newRevokedName revokes the certificates of name that were issued under latest or an earlier keyring.
+// newRevokedName revokes the certificates of name that were issued under latest, or under any keyring that was signed before now.
+// A copy of the directory can count only the keyrings that it knows, so the number is a time. It rises even if the clock does not.
 func newRevokedName(name string, latest *identity.Keyring) identity.RevokedName {
-	revoked := identity.RevokedName{Name: name, Sequence: latest.Sequence + 1}
+	revoked := identity.RevokedName{Name: name, Sequence: max(uint32(time.Now().Unix()), latest.Sequence+1, latest.GetNameSequence(name)+1)}
 	rand.Read(revoked.Nonce[:])
 	return revoked
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -47,7 +48,8 @@ func (c LeaseChange) applyTo(lease policy.Lease) (policy.Lease, error) {
 // task, the sequence of the revocation list rises, so that the old lease cannot replace the new one.
 func (r *Registry) ChangeLease(change LeaseChange) error {
 	var previous taskState
-	if err := r.loadState(tasksFileName, &previous); err != nil {
+	var enrollments enrollmentList
+	if err := cmp.Or(r.loadState(tasksFileName, &previous), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
 		return err
 	}
 	lease, err := change.applyTo(previous.lease)
@@ -58,6 +60,9 @@ func (r *Registry) ChangeLease(change LeaseChange) error {
 	state.extendChain()
 	if state.lease = lease; state.policy != nil {
 		state.revocations.Sequence++
+		if state.precedesEnrollment(enrollments.getLast().firstSequence) { // meters that refuse the policy still follow its addresses
+			state.recordFleet(enrollments, policy.ChainSummary{})
+		}
 		state.restrictionID = previous.selectRestrictionID(new(state.newTask()))
 	}
 	return r.saveTasks(&state)

@@ -64,28 +64,34 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 	return true, r.saveTasks(&state)
 }
 
-// renumberPolicy makes the policy of state a new task's, unless it can already replace all of predecessors, which may
-// be nil, and no retired receipt key covers it.
-func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, predecessors ...*policy.Policy) error {
+// renumberPolicy makes the policy of state a new task's, unless it can already replace own, which may be nil, and
+// recovered, and no retired receipt key covers it. The policy must protect the meters that then accept it.
+func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, own, recovered *policy.Policy) error {
 	minSequence := keyring.GetLastRetiredSequence() + 1
-	for _, predecessor := range predecessors {
+	for _, predecessor := range []*policy.Policy{own, recovered} {
 		if predecessor != nil && predecessor.ComputeDigest() != state.policy.ComputeDigest() {
 			minSequence = max(minSequence, predecessor.Sequence+1)
 		}
-	}
-	if state.policy.Sequence >= minSequence {
-		return nil
 	}
 	var enrollments enrollmentList
 	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
 		return err
 	}
-	// Meters that have outgrown the policy refuse it only under its old number.
-	if err := state.policy.CheckPopulation(state.countPopulation(enrollments, state.pilotMeters)); err != nil && !state.policy.IsObsolete() {
+	admitted := enrollments
+	if state.policy.Sequence < minSequence {
+		state.startPolicy(minSequence, enrollments, policy.ChainSummary{})
+	} else { // meters that have outgrown the policy refuse it only under its old number
+		admitted = slices.DeleteFunc(slices.Clone(enrollments), func(e Enrollment) bool { return state.precedesEnrollment(e.firstSequence) })
+	}
+	population := state.countPopulation(admitted, state.pilotMeters)
+	err := state.policy.CheckPopulation(population)
+	if state.policy.Sequence != recovered.Sequence { // otherwise the meters that only the other copy knows are protected, or refuse it
+		err = state.checkPopulation(population, enrollments)
+	}
+	if err != nil && !state.policy.IsObsolete() {
 		return fmt.Errorf("%w: %w; sign a policy for all of them with `blindcohort authority task` and --override-lost-tasks, and then repeat this command",
 			ErrPopulationTooLarge, err)
 	}
-	state.startPolicy(minSequence)
 	return nil
 }
 
@@ -115,7 +121,7 @@ func (a *Authority) recoverKeyring(signed *policy.Task, latestKey identity.Publi
 	return a.signKeyring(mergeKeyrings(own, other, added))
 }
 
-// extendRevokedNames repeats each revocation of own that misses the certificates issued under other.
+// extendRevokedNames repeats each revocation of own that misses certificates which an earlier release has issued under other.
 func extendRevokedNames(own, other *identity.Keyring) (extended []identity.RevokedName) {
 	for _, revoked := range own.RevokedNames {
 		if revoked.Sequence <= other.Sequence && !other.IncludesRevocation(revoked) {

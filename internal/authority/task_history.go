@@ -55,6 +55,15 @@ func (s *taskState) extendChain(others ...*policy.Task) {
 		others = append([]*policy.Task{&latest}, others...)
 	}
 	s.chain = policy.NewChain(time.Now(), others...)
+	for _, parent := range others {
+		if p := &parent.Policy; parent.Chain.MergeSummaries(p.BudgetEpoch).LargestBudget == 0 { // an earlier release has signed it
+			summary := policy.ChainSummary{BudgetEpoch: p.BudgetEpoch, LargestBudget: p.ComputeBudget()}
+			if p.MayContinueEpoch() {
+				summary.LastUnknownSequence = p.Sequence - 1
+			}
+			s.chain.AddSummary(summary)
+		}
+	}
 }
 
 // deriveChainFromHistory returns the chain that the latest task would have, if its format included one.

@@ -47,7 +47,7 @@ func (s *Spending) CountRemainingUploads(current *policy.Policy, reservedCount i
 // ProveRhoBound is [Spending.BoundRho] without any record of rounds: a meter uploads at most once per draw, and only for a
 // draw that its own clock has almost reached. earlierBudgetRho is [Status.EarlierBudgetRho]. If that is unknown, the bound is infinite.
 func ProveRhoBound(current *policy.Policy, earlierBudgetRho float64, now time.Time) float64 {
-	if MayContinueEpoch(current) || !current.HasClockNumbers() {
+	if current.MayContinueEpoch() || !current.HasClockNumbers() {
 		return cmp.Or(FindLargestBudget(current, earlierBudgetRho), math.Inf(1))
 	}
 	drawCount := int64(current.CountDraws(now.Add(policy.MaxClockOffset)))
@@ -56,13 +56,8 @@ func ProveRhoBound(current *policy.Policy, earlierBudgetRho float64, now time.Ti
 
 // FindLargestBudget returns the largest budget of current and the earlier tasks of its epoch, or 0 if that is unknown.
 func FindLargestBudget(current *policy.Policy, earlierBudgetRho float64) float64 {
-	if earlierBudgetRho == 0 && MayContinueEpoch(current) {
+	if earlierBudgetRho == 0 && current.MayContinueEpoch() {
 		return 0
 	}
 	return max(earlierBudgetRho, current.ComputeBudget())
-}
-
-// MayContinueEpoch reports whether an earlier task may have the budget epoch of taskPolicy. Each task raises the epoch by at most 1.
-func MayContinueEpoch(taskPolicy *policy.Policy) bool {
-	return taskPolicy.Sequence > max(taskPolicy.BudgetEpoch, 1)
 }

@@ -18,7 +18,7 @@ const (
 	// MaxKeyringSize exceeds the encoding of any keyring that the authority signs.
 	MaxKeyringSize = 256 << 10
 
-	// issuanceScheme is the scheme of the URI in which a certificate names the keyring that it was issued under.
+	// issuanceScheme is the scheme of the URI in which a certificate names the last revocation of its name.
 	issuanceScheme = "blindcohort"
 )
 
@@ -29,10 +29,10 @@ var (
 	ErrCertificateRevoked = errors.New("the authority has revoked the certificate")
 )
 
-// RevokedName revokes the certificates of Name that were issued under a keyring before Sequence.
+// RevokedName revokes the certificates of Name whose number is below Sequence; see [Keyring.ListCertificateURIs].
 type RevokedName struct {
 	Name     string
-	Sequence uint32
+	Sequence uint32   // the Unix time of the revocation, or the keyring's Sequence if an earlier release signed it
 	Nonce    [32]byte // random, so that two copies of the authority's directory cannot sign the same revocation
 }
 
@@ -141,15 +141,27 @@ func (k *Keyring) IncludesRevocation(revoked RevokedName) bool {
 }
 
 func (k *Keyring) isNameRevoked(name string, issuanceSequence uint32) bool {
-	return slices.ContainsFunc(k.RevokedNames, func(revoked RevokedName) bool { return revoked.Name == name && issuanceSequence < revoked.Sequence })
+	return issuanceSequence < k.GetNameSequence(name)
 }
 
-// ListCertificateURIs returns the URIs of a certificate that is issued under the keyring.
-func (k *Keyring) ListCertificateURIs() []*url.URL {
-	if k.Sequence == 0 {
+// GetNameSequence returns the Sequence of the last revocation of name, or 0.
+func (k *Keyring) GetNameSequence(name string) (sequence uint32) {
+	for _, revoked := range k.RevokedNames {
+		if revoked.Name == name {
+			sequence = max(sequence, revoked.Sequence)
+		}
+	}
+	return sequence
+}
+
+// ListCertificateURIs returns the URIs of a certificate for name that is issued under the keyring. They state the lowest
+// number that the keyring permits, so that every later revocation of name covers the certificate, whichever keyring has it.
+func (k *Keyring) ListCertificateURIs(name string) []*url.URL {
+	sequence := k.GetNameSequence(name)
+	if sequence == 0 {
 		return nil
 	}
-	return []*url.URL{{Scheme: issuanceScheme, Opaque: strconv.FormatUint(uint64(k.Sequence), 10)}}
+	return []*url.URL{{Scheme: issuanceScheme, Opaque: strconv.FormatUint(uint64(sequence), 10)}}
 }
 
 // checkRevocation returns an error if the keyring revokes certificate. It verifies no signature.

@@ -157,7 +157,7 @@ func (t *Task) CheckCurrent(now time.Time) error {
 
 // CheckEnrollment returns an error unless the task is meant for the holder of credential: if it is a pilot
 // of other meters, if the authority had already replaced the policy, the revocation list or the lease when it
-// issued credential, or if the fleet had outgrown the policy by then. That meter refuses the task, and no
+// issued credential, or if the fleet had outgrown the policy by then, and the task was signed without counting it. That meter refuses the task, and no
 // other party counts it as a contributor or a voter.
 func (t *Task) CheckEnrollment(credential *identity.Credential) error {
 	switch {
@@ -168,7 +168,8 @@ func (t *Task) CheckEnrollment(credential *identity.Credential) error {
 			"or sign a new task if the fleet has outgrown that one",
 			t.Policy.Sequence, credential.FirstSequence-1, credential.MeterID)
 	case t.Revocations.Sequence < credential.MinRevocationSequence:
-		return fmt.Errorf("revocation list %d is older than list %d, under which meter %d was enrolled: the operator must publish the latest task file",
+		return fmt.Errorf("revocation list %d is older than list %d, under which meter %d was enrolled: the operator must publish the latest task file, "+
+			"or, if the authority's directory is an older copy, enroll the meter there and sign a new task",
 			t.Revocations.Sequence, credential.MinRevocationSequence, credential.MeterID)
 	}
 	return nil

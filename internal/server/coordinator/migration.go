@@ -78,7 +78,7 @@ func (s *State) estimateReleasedSpending() (spending control.Spending) {
 		return spending
 	}
 	taskPolicy := &s.task.Policy
-	if control.MayContinueEpoch(taskPolicy) {
+	if taskPolicy.MayContinueEpoch() {
 		spending.EarlierRho, spending.HasUnknownTasks = taskPolicy.ComputeBudget(), true
 	}
 	for index, summary := range s.history {

@@ -6,6 +6,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/replica"
 )
 
@@ -45,7 +46,7 @@ func TestRestoredBackupMayHaveSpentItsBudgetEpoch(t *testing.T) {
 		next := s.task.Policy
 		next.Sequence, next.BudgetEpoch = 2, epoch
 		s.task, s.pending.task = nil, &control.TaskChange{Backup: &control.Backup{Version: protocol.NewRoundID(1, 2)}}
-		if s.carrySpendingInto(&next); (s.spending.EarlierRho == next.ComputeBudget()) != isSpent {
+		if s.carrySpendingInto(&policy.Task{Policy: next}); (s.spending.EarlierRho == next.ComputeBudget()) != isSpent {
 			t.Errorf("the spending is %+v in budget epoch %d", s.spending, epoch)
 		}
 	}
@@ -64,14 +65,14 @@ func TestFirstTaskOfRebuiltClusterMayFollowUnknownTasks(t *testing.T) {
 			expected = control.Spending{EarlierRho: next.Policy.ComputeBudget(), HasUnknownTasks: true}
 		}
 		for range 2 {
-			if s.carrySpendingInto(&next.Policy); s.spending != expected {
+			if s.carrySpendingInto(&next); s.spending != expected {
 				t.Errorf("%+v: the spending is %+v in task %d, expected %+v", test, s.spending, next.Policy.Sequence, expected)
 			}
 			s.task = new(next)
 			next.Policy.Sequence++
 		}
 		next.Policy.BudgetEpoch++
-		if s.carrySpendingInto(&next.Policy); s.spending != (control.Spending{}) {
+		if s.carrySpendingInto(&next); s.spending != (control.Spending{}) {
 			t.Errorf("%+v: the spending is %+v in the next budget epoch, expected none", test, s.spending)
 		}
 	}

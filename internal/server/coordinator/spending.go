@@ -22,10 +22,11 @@ func (s *State) recordUnknownSpending() {
 	}
 }
 
-// carrySpendingInto accounts for the start of a task with the policy next.
-func (s *State) carrySpendingInto(next *policy.Policy) {
+// carrySpendingInto accounts for the start of task.
+func (s *State) carrySpendingInto(task *policy.Task) {
+	next := &task.Policy
 	if s.hasVersion5Rules {
-		s.earlierBudgetRho = s.boundBudgetsBefore(next)
+		s.earlierBudgetRho = s.boundEpochBudgets(task)
 	}
 	switch {
 	case s.task == nil || next.BudgetEpoch != s.task.Policy.BudgetEpoch:
@@ -34,13 +35,33 @@ func (s *State) carrySpendingInto(next *policy.Policy) {
 		s.spending.EarlierRho, s.spending.UploadRoundCount = s.spending.BoundRho(&s.task.Policy), 0
 	}
 	// A cluster without a task cannot tell whether it has been rebuilt.
-	if s.task == nil && control.MayContinueEpoch(next) || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
+	if s.task == nil && next.MayContinueEpoch() || s.mayHaveForgottenTaskIn(next.BudgetEpoch) {
 		s.spending.EarlierRho, s.spending.HasUnknownTasks = max(s.spending.EarlierRho, next.ComputeBudget()), true
 	}
 }
 
-// boundBudgetsBefore returns State.earlierBudgetRho for a task with the policy next. A task that the cluster has forgotten
-// leaves a gap in the sequence numbers, so the result holds after any rollback.
+// boundEpochBudgets returns State.earlierBudgetRho for task. Its chain states the budgets of the latest tasks, including those
+// that never reached the cluster, and the cluster's own record must cover the others.
+func (s *State) boundEpochBudgets(task *policy.Task) float64 {
+	summary, recordedRho := task.Chain.MergeSummaries(task.Policy.BudgetEpoch), s.boundBudgetsBefore(&task.Policy)
+	switch {
+	case summary.LargestBudget == 0:
+		return recordedRho
+	case recordedRho > 0 || summary.LastUnknownSequence == 0:
+		return max(recordedRho, summary.LargestBudget)
+	case s.task == nil || s.task.Policy.Sequence < summary.LastUnknownSequence:
+		return 0
+	case s.task.Policy.BudgetEpoch < task.Policy.BudgetEpoch:
+		return summary.LargestBudget
+	}
+	if currentRho := control.FindLargestBudget(&s.task.Policy, s.earlierBudgetRho); currentRho > 0 {
+		return max(currentRho, summary.LargestBudget)
+	}
+	return 0
+}
+
+// boundBudgetsBefore bounds the budgets before the policy next by the cluster's own record, or returns 0. A task that the
+// cluster has forgotten leaves a gap in the sequence numbers, so the result holds after any rollback.
 func (s *State) boundBudgetsBefore(next *policy.Policy) float64 {
 	if s.task == nil {
 		return 0

@@ -5,6 +5,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/policy"
 )
 
 func TestSpendingCountsOnlyRoundsThatMayHaveCharged(t *testing.T) {
@@ -74,7 +75,7 @@ func TestForgottenRoundsMayHaveSpentTheWholeBudget(t *testing.T) {
 		if s.spending.EarlierRho != s.task.Policy.ComputeBudget() {
 			t.Errorf("the spending is %+v after the loss, expected the whole budget", s.spending)
 		}
-		if s.carrySpendingInto(&next); (s.spending.EarlierRho == s.task.Policy.ComputeBudget()) != isSpent {
+		if s.carrySpendingInto(&policy.Task{Policy: next}); (s.spending.EarlierRho == s.task.Policy.ComputeBudget()) != isSpent {
 			t.Errorf("the spending is %+v in budget epoch %d", s.spending, nextEpoch)
 		}
 	}
@@ -127,7 +128,7 @@ func TestEarlierBudgetIsKnownOnlyWithoutAGapInTheTasks(t *testing.T) {
 			expected = next.ComputeBudget()
 		}
 		next.Sequence, next.BudgetEpoch, next.Epsilon = step.sequence, step.budgetEpoch, step.epsilon
-		if s.carrySpendingInto(&next); s.earlierBudgetRho != expected {
+		if s.carrySpendingInto(&policy.Task{Policy: next}); s.earlierBudgetRho != expected {
 			t.Errorf("%+v: earlierBudgetRho is %v, expected %v", step, s.earlierBudgetRho, expected)
 		}
 		s.task.Policy = next
