@@ -8,55 +8,6 @@ import (
 	"blindcohort/internal/protocol/control"
 )
 
-// The replica reports status for 2 s. It then fails until second 3 and serves in a new process, unless isRestarted is false.
-func TestUploadsWaitForSilentAndReconnectedMeters(t *testing.T) {
-	for name, test := range map[string]struct {
-		status      control.ReplicaStatus
-		isRestarted bool
-		expected    float64
-	}{
-		"0.5% have reconnected":                     {control.ReplicaStatus{ReconnectedUploadCount: 5}, false, 1},
-		"0.6% have reconnected":                     {control.ReplicaStatus{ReconnectedUploadCount: 6}, false, 20},
-		"thousands have reconnected":                {control.ReplicaStatus{ReconnectedUploadCount: 5000}, false, 20},
-		"0.6% have reconnected to a killed replica": {control.ReplicaStatus{ReconnectedUploadCount: 6}, true, 4},
-		"0.5% are silent at a killed replica":       {control.ReplicaStatus{SilentUploadCount: 5, PendingUploadCount: 1}, true, 8},
-		"0.6% are silent at a killed replica":       {control.ReplicaStatus{SilentUploadCount: 6}, true, 20},
-	} {
-		t.Run(name, func(t *testing.T) {
-			checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(seconds float64) (control.ReplicaStatus, error) {
-				switch status := test.status; {
-				case seconds < 2 || !test.isRestarted:
-					status.IsServing, status.UptimeSeconds = true, 100
-					return status, nil
-				case seconds < 3:
-					return control.ReplicaStatus{}, errRefused
-				default:
-					return control.ReplicaStatus{IsServing: true, UptimeSeconds: seconds - 2}, nil
-				}
-			}), test.expected)
-		})
-	}
-}
-
-func TestSilentMetersOfAFormerProcessDelayNoLaterRound(t *testing.T) {
-	var report pendingReport
-	for _, step := range []struct {
-		status   control.ReplicaStatus
-		expected int
-	}{
-		{control.ReplicaStatus{Round: 1, UptimeSeconds: 100, SilentUploadCount: 6}, 6},
-		{control.ReplicaStatus{Round: 1, UptimeSeconds: 2, SilentUploadCount: 1}, 7},
-		{control.ReplicaStatus{Round: 1, UptimeSeconds: 1}, 7},
-		{control.ReplicaStatus{Round: 2, UptimeSeconds: 2}, 0},
-	} {
-		member := control.MemberStatus{ReplicaStatus: step.status}
-		report.recordCounts(report.servingTime.Add(protocol.SilenceTimeout), &member)
-		if count := report.getCounts(report.servingTime, &member).silentCount; count != step.expected {
-			t.Errorf("silentCount is %d in round %v at an uptime of %g s, expected %d", count, member.Round, member.UptimeSeconds, step.expected)
-		}
-	}
-}
-
 // A quarter of the roster is away for 100 s, and most of those meters have their receipts.
 func TestLongAbsenceFromTheMiddleOfTheUploadsEndsBeforeTheSeal(t *testing.T) {
 	for _, meterCount := range []int{110, 25} {
@@ -80,23 +31,33 @@ func TestUnreachableMetersLengthenOnlyTheWaitForAbsentOnes(t *testing.T) {
 		"the window ends first":                 {30, 970, 300},
 	} {
 		t.Run(name, func(t *testing.T) {
-			checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(float64) (control.ReplicaStatus, error) {
-				return control.ReplicaStatus{
-					IsServing: true, UptimeSeconds: 100, SilentUploadCount: test.silentCount, FinishedUploadCount: 970, UnreachableUploadCount: test.unreachableCount,
-				}, nil
-			}), test.expected)
+			_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(_ float64, observed *observations) {
+				observed.shards = shardTotals{receiptCount: 970, pending: pendingCounts{silentCount: test.silentCount, unreachableCount: test.unreachableCount}}
+			})
+			checkClosingTime(t, actual, test.expected)
 		})
 	}
 }
 
 func TestReturnOfUnreachableMetersLeavesTheOthersTimeToRedial(t *testing.T) {
-	checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(seconds float64) (control.ReplicaStatus, error) {
-		status := control.ReplicaStatus{IsServing: true, UptimeSeconds: 100, SilentUploadCount: 30, FinishedUploadCount: 970}
+	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+		observed.shards = shardTotals{receiptCount: 970, pending: pendingCounts{silentCount: 30, expiredCount: 30 * countArrivals(seconds, 20, 1)}}
 		if seconds < 50 {
-			status.UnreachableUploadCount = 220
+			observed.shards.pending.unreachableCount = 220
 		}
-		return status, nil
-	}), 50+protocol.MaxRetryGap.Seconds())
+	})
+	checkClosingTime(t, actual, 50+protocol.MaxRetryGap.Seconds())
+}
+
+// The other meters upload for 60 s. 2.5% have been silent for most of that, and the first of them returns just before its end.
+func TestReturnOfAnExpiredMeterLeavesTheOthersTimeToRedial(t *testing.T) {
+	for returnSeconds, expected := range map[float64]float64{isNeverClosed: 63, 59: 79} {
+		_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+			silentCount := 25 - countArrivals(seconds, returnSeconds, 1)
+			observed.shards = shardTotals{receiptCount: countArrivals(seconds, 60, 975), pending: pendingCounts{silentCount: silentCount, expiredCount: silentCount}}
+		})
+		checkClosingTime(t, actual, expected)
+	}
 }
 
 func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing.T) {
@@ -118,16 +79,6 @@ func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing
 			t.Errorf("%s: the count is %d, expected %d", name, count, test.expected)
 		}
 	}
-}
-
-// 2.5% are away, and still pending when their replica is killed. With a serving replica, the uploads would last 20 s.
-func TestKnownIssueAbsentMetersOfAKilledReplicaAreCutOff(t *testing.T) {
-	checkClosingTime(t, findPolledClosingTime(protocol.PhaseUpload, control.FormatShardGroup(0), func(seconds float64) (control.ReplicaStatus, error) {
-		if seconds >= 2 {
-			return control.ReplicaStatus{}, errRefused
-		}
-		return control.ReplicaStatus{IsServing: true, UptimeSeconds: 100, PendingUploadCount: 25}, nil
-	}), 2+protocol.SilenceTimeout.Seconds())
 }
 
 // A quarter of the roster is away, but over half of those meters were deferred with their receipts, so the quiet period is 80 s.

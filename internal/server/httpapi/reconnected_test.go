@@ -27,10 +27,11 @@ func TestKeyDownloadsWithoutACheckInCountUpToTheirSigners(t *testing.T) {
 				requireNoError(t, err)
 			}
 		}
+		expiredCount := 0
 		expectCount := func(situation string, round protocol.RoundID, expected int) {
 			t.Helper()
-			if count := s.countPending(round).ReconnectedUploadCount; count != expected {
-				t.Errorf("%s: ReconnectedUploadCount is %d, expected %d", situation, count, expected)
+			if _, report := s.listEvidence(round); report.ReconnectedCount != expected || report.ExpiredCount != min(expiredCount, expected) {
+				t.Errorf("%s: the report is %+v, expected %d reconnected and %d expired", situation, report, expected, expiredCount)
 			}
 		}
 		for range 3 {
@@ -49,7 +50,8 @@ func TestKeyDownloadsWithoutACheckInCountUpToTheirSigners(t *testing.T) {
 		}
 		sendRequests(9, protocol.RouteCheckIn, protocol.RouteRoundKey)
 		expectCount("with six signers", testRound, 3)
-		time.Sleep(protocol.MaxRetryGap)
+		time.Sleep(protocol.MaxRetryGap + time.Second)
+		expiredCount = 3
 		expectCount("after the timeout", testRound, 3)
 		expectCount("in the next round", testRound+1, 0)
 	})

@@ -1,0 +1,29 @@
+package shard
+
+import (
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/server/httpapi"
+)
+
+// ListUploadEvidence returns the evidence of the meters without an upload in round: those of checkIns, and those that have signed a record here.
+func (s *Service) ListUploadEvidence(round protocol.RoundID, checkIns []httpapi.CheckInEvidence) (meters []control.MeterEvidence) {
+	_ = s.machine.Read(func(state *State) error {
+		if state.getCursor().Round != round {
+			return nil
+		}
+		for _, checkIn := range checkIns {
+			if index, isInRoster := state.rosterIndexes[checkIn.MeterID]; isInRoster && !state.receiptBitmap.Contains(index) {
+				checkIn.RosterIndex = uint32(index)
+				meters = append(meters, checkIn.MeterEvidence)
+			}
+		}
+		s.activity.visitActive(state, func(entry *activity) {
+			evidence := entry.progress.GetEvidence()
+			evidence.RosterIndex, evidence.Flags = uint32(entry.rosterIndex), evidence.Flags|control.HasKey|control.HasSigned
+			meters = append(meters, evidence)
+		})
+		return nil
+	})
+	return meters
+}
