@@ -86,6 +86,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Round speed with proofs](proved-round-speed.md) | Collect header checks for 100 ms | 20 s of CPU time instead of 46 |
 | [Closing rules](closing-rules.md) | Count missing and finishing meters; since replaced | 1% of weak uplinks had held every round for its whole window |
 | [Closing on evidence](closing-on-evidence.md) | A timeout for each meter | A round with dropouts idles for about 2 s instead of 22 |
+| [Evidence per meter](evidence-per-meter.md) | Replicas list their pending meters by roster index, and every replica of the coordinator keeps those lists | Counts made a kill cost 20 s, and still cut off absent meters |
 | [Sealing on the roster](sealing-on-the-roster.md) | A quiet period that grows with the missing share, and one bound on a charged meter's retries | Silent faults had left 5 to 28% of a roster charged without a receipt |
 | [Planner](planner.md) | A pure function, which the simulation also runs | Seed 511 found a real fault at once |
 | [Admission of meters](admission.md) | Return times, and a deferral before TLS | Throughput stays above 95% at ten times the capacity |

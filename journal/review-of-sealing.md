@@ -14,7 +14,7 @@ Two checkers compared the clients' requests with the results. No receipt was los
 | Meters of 39375743: short absences, a dead machine, a power cut and a cut public link | 5 | Likewise |
 | 2.5% away for 3 s, after restarts before the uploads | 2 | [1% and 2.5% lost; fixed](bugs/reconnected-meters-were-not-counted.md) |
 | 2.5% away for 16 s, with restarts once they are silent | 1 | [2.5% lost; fixed](bugs/restart-forgot-silent-meters.md) |
-| The same, with restarts while they are pending | 3 | 0.8 to 2.5% lost; an [open bug](../docs/known-issues.md#open-bugs) |
+| The same, with restarts while they are pending | 3 | 0.8 to 2.5% lost; [fixed](bugs/killed-replica-had-no-identities.md) |
 | 25% away for 100 s, from the middle of the uploads | 2 | [10% and 11% lost; fixed](bugs/late-absence-halved-the-quiet-period.md) |
 
 ## A long absence that starts late

@@ -8,6 +8,6 @@
 
 **Fix.** A replica also counts the connections that have had the key without a check-in, but no more than there are meters that have signed a record on such a connection. They count as silent meters do, so they add at most 20 s.
 
-**Test.** `TestKeyDownloadsWithoutACheckInCountUpToTheirSigners` and `TestUploadsWaitForSilentAndReconnectedMeters`.
+**Test.** `TestKeyDownloadsWithoutACheckInCountUpToTheirSigners` and `TestUploadsWaitForReconnectedMeters`.
 
 **Cost.** Once over 0.5% of a roster have reconnected, unsigned requests can delay the seal by 20 s. With 2% of ordinary dropouts, the uploads of 600 meters took no longer after a restart than without one.

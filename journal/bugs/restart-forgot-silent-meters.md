@@ -6,8 +6,8 @@
 
 **Cause.** The coordinator kept a failed replica's count of silent meters only until the new process served.
 
-**Fix.** It keeps that count for the round. Meters that were still pending at the failure remain an [open bug](../../docs/known-issues.md#open-bugs).
+**Fix.** It keeps that count for the round. [Evidence per meter](../evidence-per-meter.md) has since replaced the count.
 
-**Test.** `TestUploadsWaitForSilentAndReconnectedMeters` and `TestSilentMetersOfAFormerProcessDelayNoLaterRound`.
+**Test.** `TestKilledReplicaIsRememberedByMeter`.
 
 **Cost.** None beyond the wait of the same round without the restart.
