@@ -135,7 +135,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Groups without signatures](mixture-regrouping.md) | Split by size times squared loss, and merge | 12 of 12 runs find the groups, instead of 0 of 4 |
 | [Load profiles](load-profiles.md) | Sum regression coefficients once a year | 7.1% of error for 0.2 MB; daily sums have 6.9% for 7 MB |
 | [Synthetic fleet](synthetic-fleet.md) | Generate each day from its own random stream | 140 µs per home instead of 1.5 GB per round |
-| [Profiles of short histories](profiles-of-short-histories.md) | Homes upload their gaps, and an unmeasured season is refused | With 90 days, the measured load is 100% instead of 47% of the truth |
+| [Profiles of short histories](profiles-of-short-histories.md) | Homes upload their gaps and projections on their own days, the estimate solves once, and an unmeasured season is refused | With 90 days, the measured load is 100% instead of 47% of the truth |
 | [Profiles that are refused](profiles-that-are-refused.md) | Omit clipped groups, and scale no part of the fleet to the whole | A group had 61% or 265% of its true demand |
 | [Readings files](readings.md) | Use the whole file's evidence, and otherwise demand a flag | A misread file trains without any sign |
 | [Readings to hours](six-reader-rules.md) | Six fixed rules | 0 wrong hours in 2,000 files, against 2,997 for heuristics |

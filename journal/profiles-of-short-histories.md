@@ -58,3 +58,37 @@ A group with an unmeasured season gets no forecast beyond half of the range that
 
 With the same noise, the sampled fleet of 300,000, in which 10% have a short history, keeps its error of 7.2%, and the four full fleets have 7.0, 7.1, 7.1 and 7.4%, with every group within its limit. The London homes go from 9.0 to 9.3%, and the Swiss from 7.4 to 7.3%.
 An upload has 330 values instead of 293, within the same ciphertext.
+
+## Projections instead of fits
+
+The penalties and the supplement above are gone. They left two errors, which a home that is exactly linear in the sunshine told apart. It erred by up to 20%, so the penalties were one cause.
+Synthetic solar roofs kept most of their error without the penalties: a day's true sunshine differs from its forecast for all homes alike, which moves a day's load by 17%, and a fit on 90 such days by 5%.
+
+A home now uploads its coefficients in regressors that are orthonormal over its *own* days. That is its sufficient statistic, whitened by the Cholesky factor of its Gram matrix, so its norm is that of the load that it has seen.
+The estimate builds the mean of those factors from the gaps, and solves once. Plain sums of the right sides were not built, because their inverse amplifies the privacy noise in every direction that a season hardly varies.
+The gaps before a home's first reading are uploaded apart from later ones. Twenty-four [probes](../internal/forecasting/profiles/probes.go) measure the group's shared residuals, and take only the norm that the coefficients leave.
+When they were clipped together with those, the Swiss homes' error rose from 7.3 to 8.0%.
+
+The cells are the root mean square and the worst error of a day in percent, before and after, without privacy noise. They cover every day with a forecast, in twelve seasons with weather seeds that were not used for tuning.
+Linear homes are compared with their load, and the mean of 200 synthetic homes with its forecast from complete histories.
+
+| Home | All have 90 days | A quarter has 60 | 75 to 103 days | A quarter has 60, an eighth lacks the last 60 |
+|---|---|---|---|---|
+| Linear in sunshine | 4.2, 20 → 0.1, 0.6 | 2.0, 11 → 0.7, 5.1 | 3.9, 19 → 2.5, 24 | 5.3, 18 → 0.7, 4.8 |
+| Linear in heat | 1.1, 17 → 0.1, 0.5 | 1.8, 22 → 0.3, 10 | 1.1, 16 → 1.2, 7.3 | 2.3, 24 → 0.3, 10 |
+| Linear in frost | 1.9, 17 → 0.0, 0.3 | 1.3, 11 → 0.2, 6.8 | 1.9, 15 → 0.8, 5.3 | 3.5, 19 → 0.2, 6.8 |
+| Heat pump | 2.5, 11 → 2.4, 15 | 1.1, 6.1 → 0.6, 2.9 | 2.4, 11 → 2.3, 12 | 4.5, 22 → 0.6, 2.5 |
+| Storage heater | 2.5, 13 → 3.0, 15 | 1.3, 7.0 → 0.7, 5.1 | 2.6, 14 → 3.0, 13 | 4.9, 27 → 0.7, 4.7 |
+| Solar | 6.0, 34 → 5.1, 32 | 2.6, 18 → 1.2, 8.5 | 5.7, 28 → 5.8, 39 | 6.8, 27 → 1.1, 7.5 |
+| Battery | 17, 109 → 14, 96 | 5.1, 28 → 2.8, 29 | 16, 98 → 14, 101 | 11, 42 → 2.6, 24 |
+
+The synthetic groups with 90 days are thus hardly better, and no estimate can make them so. Their stated error now says that: the errors' root mean square is 0.6 to 1.0 of it. Of these 90,000 days, 19 exceed both 5% and three stated deviations, and 15 of those are batteries.
+Before, about 12,000 did. On the week after 90 days of the London homes, the error against their readings fell from 6.6 to 4.0%, with 4.2% stated. In Vancouver it fell from 9.9 to 9.3%, with 7.2% stated.
+
+| Choice | What was tried |
+|---|---|
+| A short history's responses weigh the fourth root of its fraction of the period, and its harmonics the square root | With a quarter at 60 days, solar roofs err by 1.8% with equal weights, 1.4% with these, and 1.1% with square roots. With 90 days and privacy noise, a linear solar home errs by 1.8, 2.3 and 3.2% |
+| The harmonics' prior is 5% of the load | In the next week, solar roofs err by 5.2, 7.6 and 9.5% at 2.5, 5 and 10%, before the probes' variance was doubled. The responses' prior made no difference from 15 to 100% |
+| Probes have signs for blocks of four days, and their variance is doubled | With daily signs and no factor, heat pumps' errors were 1.5 times the stated ones |
+| The degenerate penalty falls with the square of a history's fraction | Unchanged, it shrank the response to winter's sunshine by up to 9% of a day's load |
+| The distance to the solution with ramps instead of steps counts as an error | Histories that start within one segment look like a step. That gave errors of 20% on days like the earliest ones, which a constant relative error covered only if it was 40% |

@@ -60,6 +60,7 @@ type basis struct {
 	regressors             [][hourCount]vector // of days
 	hasWeather, hasSeasons bool
 	factors                [hourCount]matrix
+	grams                  [hourCount]matrix // of regressors: the identity, less the effect of degeneratePenalty
 	lowest, highest        [hourCount]vector
 }
 
@@ -102,6 +103,9 @@ func newBasis(p Parameters, series *weather.Series, isVersion1 bool) (*basis, er
 	b.regressors = make([][hourCount]vector, len(b.days))
 	for index := range b.days {
 		b.regressors[index] = b.computeRegressors(&b.days[index])
+		for hour := range b.grams {
+			b.grams[hour].addOuterProduct(&b.regressors[index][hour], 1/float64(len(b.days)))
+		}
 	}
 	return b, nil
 }

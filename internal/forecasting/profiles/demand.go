@@ -40,8 +40,8 @@ type Demand struct {
 	Group     int
 	HomeCount int
 	Expected  HourlyLoad
-	// NoiseSD is the standard deviation that the privacy noise gives Expected before shrinkage. It excludes the errors of the
-	// weather forecast and of the regression.
+	// NoiseSD is the standard deviation of the profile's error: of the privacy noise before shrinkage, and of what the homes' days
+	// leave uncertain. It excludes the error of this day's weather forecast.
 	NoiseSD HourlyLoad
 }
 
@@ -62,14 +62,14 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 	regressors := e.basis.computeRegressors(&day)
 	for slotIndex, homeCount := range e.listReleasedGroups {
 		g := &e.groups[slotIndex]
-		gap, err := e.basis.checkCoverage(g.dayGaps, &day)
-		if err != nil {
+		if err := e.basis.checkCoverage(g.dayGaps, &day); err != nil {
 			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
 		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
-			variance := g.computeNoiseVariance(hour, &regressors[hour])/((1-gap)*(1-gap)) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			rampError := regressors[hour].computeDot(&g.rampProfile[hour]) - load
+			variance := g.posteriors[hour].computeVariance(regressors[hour]) + rampError*rampError + g.computeSizeVariance(load) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
 		demands = append(demands, demand)
@@ -85,26 +85,19 @@ func measureSeasonDistance(a, b weather.Date) weather.Date {
 
 func (b *basis) computeMinDayCount() int { return int(minMeasuredFraction * float64(len(b.days))) }
 
-// checkCoverage returns the gap of the measured day whose season is nearest to that of day, or an error if the measured days
-// lack its season or its temperature.
-func (b *basis) checkCoverage(dayGaps []float64, day *conditions) (gap float64, err error) {
-	measuredDays := b.listMeasuredDays(dayGaps)
+// checkCoverage returns an error if the measured days lack the season or the temperature of day.
+func (b *basis) checkCoverage(gaps dayGaps, day *conditions) error {
+	measuredDays := b.listMeasuredDays(gaps)
 	if minCount := b.computeMinDayCount(); len(measuredDays) < minCount {
-		return 0, fmt.Errorf("most homes have readings on only %d days, and their response to the weather needs %d", len(measuredDays), minCount)
+		return fmt.Errorf("most homes have readings on only %d days, and their response to the weather needs %d", len(measuredDays), minCount)
 	}
 	minDistance, coldestC, warmestC := weather.Date(yearDayCount), float32(heatingCelsius), float32(coolingCelsius)
-	for index := range b.days {
-		measured, measuredGap := &b.days[index], dayGaps[index]
-		if measuredGap > maxGap {
-			continue
-		}
-		if distance := measureSeasonDistance(day.date, measured.date); distance < minDistance {
-			minDistance, gap = distance, measuredGap
-		}
+	for _, measured := range measuredDays {
+		minDistance = min(minDistance, measureSeasonDistance(day.date, measured.date))
 		coldestC, warmestC = min(coldestC, measured.TemperatureC), max(warmestC, measured.TemperatureC)
 	}
 	if minDistance > maxSeasonDistance {
-		return 0, fmt.Errorf("most homes have no readings within %d days of that season; the measured days are %s",
+		return fmt.Errorf("most homes have no readings within %d days of that season; the measured days are %s",
 			maxSeasonDistance, formatPeriods(measuredDays))
 	}
 	lowestC, highestC := coldestC-maxExtrapolation*(heatingCelsius-coldestC), warmestC+maxExtrapolation*(warmestC-coolingCelsius)
@@ -115,9 +108,9 @@ func (b *basis) checkCoverage(dayGaps []float64, day *conditions) (gap float64, 
 		lowestC = max(lowestC, frostC-maxExtrapolation*(frostCelsius-frostC))
 	}
 	if b.hasWeather && (day.TemperatureC < lowestC || day.TemperatureC > highestC) {
-		return 0, fmt.Errorf("the measured days permit a mean temperature from %.1f to %.1f °C, and the day has %.1f °C", lowestC, highestC, day.TemperatureC)
+		return fmt.Errorf("the measured days permit a mean temperature from %.1f to %.1f °C, and the day has %.1f °C", lowestC, highestC, day.TemperatureC)
 	}
-	return gap, nil
+	return nil
 }
 
 // formatPeriods lists the ranges of days, which are in ascending order. It ignores gaps of up to maxSeasonDistance days.

@@ -28,20 +28,29 @@ type Estimate struct {
 
 // group pools the rounds that have released one slot.
 type group struct {
-	profile   coefficients // after shrinkage
-	clipNorm  float64      // for the next round
-	isClipped bool         // see [isMeanClipped]
-	dayGaps   []float64    // see [basis.listDayGaps]
-
-	// The responses of these two are multiplied by responseScale.
-	scaledProfile, weightedSum coefficients
-	precision                  float64 // the inverse variance of the noise on a pooled, scaled coefficient
-	// sizePrecision is the part of precision from the rounds that have used sizeScale, which are all but the first.
-	sizePrecision float64
+	pool
+	solution
+	clipNorm  float64 // for the next round
+	isClipped bool    // see [isMeanClipped]
+	gaps      gaps
+	dayGaps   dayGaps
+	// rampProfile is the profile if the histories start on different days of a segment. The uploads do not tell that from one day,
+	// so its distance from profile counts as an error.
+	rampProfile coefficients
 
 	// The sums over those rounds of the noised size, of all receipts, and of the noise's variance.
 	sizeSum, receiptSum, varianceSum float64
 	metricSums                       [metricCount]float64
+}
+
+// pool has sums over rounds, each weighted by the inverse of its noise variance.
+type pool struct {
+	// originSum is that of the profiles from which the homes deviated, and deviationSum that of the projected deviations.
+	originSum, deviationSum coefficients
+	probeSums               probes
+	precision               float64 // the sum of the weights: the inverse variance of the noise on a pooled, scaled coefficient
+	// sizePrecision is the part of precision from the rounds that have used sizeScale, which are all but the first.
+	sizePrecision float64
 }
 
 // NewEstimate pools the rounds of record.
@@ -64,17 +73,22 @@ func NewEstimate(record *measurement.Record) (*Estimate, error) {
 				e.groups = append(e.groups, *e.getGroup(index))
 			}
 			if len(slot.Mean) > 0 {
-				roundGaps := estimateGaps(record.Rounds[roundIndex:][:1], index)
 				g := &e.groups[index]
 				// A later round has the clip norm of the group's own load, so only the noise of a small group brings its mean near that.
 				isClipped := (g.sizeSum == 0 || g.isClipped) && isMeanClipped(slot, round.NoiseSigma)
 				if g.isClipped && !record.IsVersion1 { // Its profile remains the origin of this round's deviations, but is not pooled.
-					g.weightedSum, g.precision, g.sizePrecision, g.isClipped = coefficients{}, 0, 0, false
+					g.pool, g.isClipped = pool{}, false
 				}
-				e.addRound(g, &round, slot, &roundGaps)
+				g.gaps = estimateGaps(record.Rounds[:roundIndex+1], index)
+				g.dayGaps = e.basis.listDayGaps(&g.gaps, 0)
+				e.addRound(g, &round, slot)
 				g.isClipped = g.isClipped || isClipped
-				g.dayGaps = e.basis.listDayGaps(new(estimateGaps(record.Rounds[:roundIndex+1], index)))
 			}
+		}
+	}
+	for index := range e.groups {
+		if g := &e.groups[index]; g.sizeSum > 0 {
+			g.rampProfile = e.solveProfile(&g.pool, e.basis.listDayGaps(&g.gaps, 1)).profile
 		}
 	}
 	e.refusedShare = e.estimateRefusedShare(record.Rounds)
@@ -91,35 +105,28 @@ func (e *Estimate) getGroup(slotIndex int) *group {
 }
 
 // addRound weights the round by the inverse of its noise variance.
-func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement.Slot, roundGaps *gaps) {
+func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement.Slot) {
 	kWhPerValue := g.clipNorm / math.Sqrt(profileShare)
 	meanSigma := round.NoiseSigma * kWhPerValue / slot.Size
 	weight := 1 / (meanSigma * meanSigma)
-	var deviation, pooled coefficients
+	var deviation coefficients
 	for index, value := range slot.Mean[:coefficientCount] {
 		deviation[index/regressorCount][index%regressorCount] = kWhPerValue * float64(value)
 	}
-	deviation.scaleComponent(&g.scaledProfile, 1/sizeScale)
-	deviation.scaleResponses(1 / responseScale)
-	var supplement heatingSupplement
-	for hour, value := range slot.Mean[min(supplementOffset, len(slot.Mean)):] {
-		supplement[hour] = kWhPerValue * float64(value) / responseScale
+	deviation.scaleComponent(&g.scaledProjection, 1/sizeScale)
+	g.originSum.addScaled(&g.profile, weight)
+	g.deviationSum.addScaled(&deviation, weight)
+	for index, value := range slot.Mean[min(probeOffset, len(slot.Mean)):] {
+		g.probeSums[index] += weight * kWhPerValue * float64(value)
 	}
-	e.basis.correctForGaps(&deviation, &supplement, e.basis.listDayGaps(roundGaps))
-	deviation.scaleResponses(responseScale)
-	g.weightedSum.addScaled(&g.scaledProfile, weight)
-	g.weightedSum.addScaled(&deviation, weight)
 	if g.sizeSum > 0 {
 		g.sizePrecision += weight
 	}
 	g.precision += weight
-	pooled.addScaled(&g.weightedSum, 1/g.precision)
-	pooled.shrink(1 / g.precision)
-	g.scaledProfile, g.profile = pooled, pooled
-	g.profile.scaleResponses(1 / responseScale)
+	g.solution = e.solveProfile(&g.pool, g.dayGaps)
 	// A large group has little noise, and so can afford a clip norm with less bias.
 	clipFactor := min(max(math.Sqrt(slot.Size/round.NoiseSigma)/10, minClipFactor), maxClipFactor)
-	g.clipNorm = clipFactor * max(pooled.computeNorm(), minNormFraction*e.computeFleetNorm())
+	g.clipNorm = clipFactor * max(g.scaledProjection.computeNorm(), minNormFraction*e.computeFleetNorm())
 
 	g.sizeSum += slot.Size
 	g.receiptSum += float64(round.ReceiptCount)
@@ -129,14 +136,21 @@ func (e *Estimate) addRound(g *group, round *measurement.Round, slot measurement
 	}
 }
 
-// computeNoiseVariance returns the variance that the noise on the coefficients gives a home's load at hour, before shrinkage.
+// computeNoiseVariance returns the variance that the privacy noise on the coefficients gives a home's load at hour, before shrinkage.
 func (g *group) computeNoiseVariance(hour int, regressors *vector) float64 {
-	constantSquare, load := regressors[0]*regressors[0], regressors.computeDot(&g.profile[hour])
-	variance := constantSquare + (regressors.computeDot(regressors)-constantSquare)/(responseScale*responseScale)
-	if squaredNorm := g.scaledProfile.computeDot(&g.scaledProfile); squaredNorm > 0 {
-		variance += (1/(sizeScale*sizeScale) - 1) * g.sizePrecision / g.precision * load * load / squaredNorm
+	sensitivity := g.posteriors[hour].computeSensitivity(*regressors)
+	constantSquare := sensitivity[0] * sensitivity[0]
+	variance := (constantSquare + (sensitivity.computeDot(&sensitivity)-constantSquare)/(responseScale*responseScale)) / g.precision
+	return variance + g.computeSizeVariance(regressors.computeDot(&g.profile[hour]))
+}
+
+// computeSizeVariance returns the variance that undoing sizeScale adds to a home's load.
+func (g *group) computeSizeVariance(load float64) float64 {
+	squaredNorm := g.scaledProjection.computeDot(&g.scaledProjection)
+	if squaredNorm == 0 {
+		return 0
 	}
-	return variance / g.precision
+	return (1/(sizeScale*sizeScale) - 1) * g.sizePrecision / (g.precision * g.precision) * load * load / squaredNorm
 }
 
 // computeShare returns the group's part of the uploads, or 0 if no round has released it.

@@ -8,7 +8,7 @@ import (
 )
 
 // A home fits only the hours for which it has readings, and uploads which parts of the period it lacks. From a group's mean of
-// those, the estimate undoes the effect of the homes that lack a season, or else declares that season unmeasured.
+// those, the estimate derives the days that each share of the homes has, and the seasons that are unmeasured.
 // journal/profiles-of-short-histories.md says where the constants come from.
 
 const (
@@ -22,30 +22,18 @@ const (
 	// A round's gap counts from fleetGapSigmas standard deviations of its noise on. A group has its own if that is
 	// groupGapSigmas of them away from the fleet's.
 	fleetGapSigmas, groupGapSigmas = 2, 4
-	// The ridge penalties of a home without readings, on the responses to weather and weekday and on the annual harmonics.
-	responsePenalty, seasonPenalty = 0.01, 3
-	// weakHeatingPenalty replaces responsePenalty for the heating degrees in a [heatingSupplement].
-	weakHeatingPenalty = 0.0005
 )
 
-// gaps holds the fraction of each segment's hours that have no reading.
-type gaps [segmentCount]float64
+// gaps holds the fraction of each segment's hours that precede a home's first reading, and then the fraction that it lacks after that.
+// Kept apart, they show whether the homes that lack the latest days are those that lack the earliest.
+type gaps [2 * segmentCount]float64
+
+// dayGaps holds two gaps for each of basis.days: the share of a group's homes whose readings start later, and the share of the others
+// that lack the day.
+type dayGaps struct{ initial, later []float64 }
 
 // findSegment returns the segment of an index into b.days.
 func (b *basis) findSegment(dayIndex int) int { return dayIndex * segmentCount / len(b.days) }
-
-// computePenalties returns the ridge penalties of a fit that lacks missingFraction of the days. They pull a home's responses
-// toward its group's. The constant has none, so the home keeps its own level on the missing days.
-func computePenalties(missingFraction, heatingPenalty float64) *vector {
-	penalties := newConstantVector(responsePenalty)
-	penalties[0], penalties[heatingIndex] = 0, heatingPenalty
-	for column := range penalties {
-		if penalties[column] *= math.Sqrt(missingFraction); column >= seasonIndex {
-			penalties[column] += seasonPenalty * missingFraction * missingFraction
-		}
-	}
-	return &penalties
-}
 
 // estimateGaps returns the mean gaps of a slot's homes in rounds.
 func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
@@ -90,7 +78,7 @@ type gapSum struct {
 
 func (s *gapSum) addSlot(slot measurement.Slot, noiseSigma float64) {
 	if len(slot.Mean) == ValueCount {
-		for segment, value := range slot.Mean[gapOffset:supplementOffset] {
+		for segment, value := range slot.Mean[gapOffset:probeOffset] {
 			s.sums[segment] += slot.Size * float64(value)
 		}
 		s.size, s.variance = s.size+slot.Size, s.variance+noiseSigma*noiseSigma
@@ -101,30 +89,24 @@ func (s *gapSum) computeMean(segment int) (gap, noiseSigma float64) {
 	return s.sums[segment] / (gapAmplitude * s.size), math.Sqrt(s.variance) / (gapAmplitude * s.size)
 }
 
-// heatingSupplement has, for each hour, the signed distance from a home's fit to the one with weakHeatingPenalty. The latter is better in
-// the home's own season, and worse in others. The distance has a direction that depends only on the home's gaps.
-type heatingSupplement [hourCount]float64
-
-// fitHour replaces the right side of a home's regression by its solution, and returns that hour of its [heatingSupplement].
-func fitHour(gram *matrix, rightSide *vector, missingFraction float64) (distance float64) {
-	weakGram, difference := *gram, *rightSide
-	gram.factorize(computePenalties(missingFraction, responsePenalty))
-	gram.solve(rightSide)
-	weakGram.factorize(computePenalties(missingFraction, weakHeatingPenalty))
-	weakGram.solve(&difference)
-	difference.addScaled(rightSide, -1)
-	return math.Copysign(math.Sqrt(difference.computeDot(&difference)), difference[heatingIndex])
+// listDayGaps spreads the gaps of the segments over their days. See [basis.interpolateGaps] for rampFraction.
+func (b *basis) listDayGaps(groupGaps *gaps, rampFraction float64) dayGaps {
+	initial, later := slices.Clone(groupGaps[:segmentCount]), make([]float64, segmentCount)
+	var laterGap float64
+	for segment, initialGap := range slices.Backward(initial) {
+		if initialGap <= maxGap { // The quotient of an unmeasured segment is mostly noise.
+			laterGap = min(groupGaps[segmentCount+segment]/(1-initialGap), 1)
+		}
+		later[segment] = laterGap
+	}
+	initial = append(initial, 0) // Every history starts before the period ends.
+	return dayGaps{b.interpolateGaps(initial, rampFraction), b.interpolateGaps(later, rampFraction)}
 }
 
-// listDayGaps returns the gap of each of b.days, beyond the gap that all days have. Homes interpolate over that one. A segment whose
-// gap lies between those of its neighbors has a step, as if histories started or ended on one day.
-func (b *basis) listDayGaps(groupGaps *gaps) []float64 {
-	getGap := func(segment int) float64 {
-		if segment >= segmentCount {
-			return 0 // a history of less than one segment has the latest days
-		}
-		return groupGaps[max(segment, 0)]
-	}
+// interpolateGaps returns the gap of each of b.days, beyond the gap that all days have. A segment whose gap lies between those of
+// its neighbors has a step, as if histories started or ended on one day. The step is a ramp over rampFraction of the days that fit the segment.
+func (b *basis) interpolateGaps(segmentGaps []float64, rampFraction float64) []float64 {
+	getGap := func(segment int) float64 { return segmentGaps[min(max(segment, 0), len(segmentGaps)-1)] }
 	// getEdge returns the gap at the boundary of segment in direction -1 or 1. It is nearer to that of the side which varies less.
 	getEdge := func(segment, direction int) float64 {
 		own, neighbor := getGap(segment), getGap(segment+direction)
@@ -134,33 +116,38 @@ func (b *basis) listDayGaps(groupGaps *gaps) []float64 {
 		}
 		return own + (neighbor-own)*ownChange/(ownChange+neighborChange)
 	}
-	dayGaps := make([]float64, len(b.days))
-	for index := range dayGaps {
+	result := make([]float64, len(b.days))
+	for index := range result {
 		segment := b.findSegment(index)
-		gap, first, last := groupGaps[segment], getEdge(segment, -1), getEdge(segment, 1)
+		gap, first, last := segmentGaps[segment], getEdge(segment, -1), getEdge(segment, 1)
 		if (first-gap)*(gap-last) > 0 {
 			firstIndex, endIndex := (segment*len(b.days)+segmentCount-1)/segmentCount, ((segment+1)*len(b.days)+segmentCount-1)/segmentCount
-			if position := (float64(index-firstIndex) + 0.5) / float64(endIndex-firstIndex); position < (gap-last)/(first-last) {
+			position, stepPosition := (float64(index-firstIndex)+0.5)/float64(endIndex-firstIndex), (gap-last)/(first-last)
+			rampWidth := max(2*rampFraction*min(stepPosition, 1-stepPosition), math.SmallestNonzeroFloat32)
+			switch progress := 0.5 + (position-stepPosition)/rampWidth; {
+			case progress <= 0:
 				gap = first
-			} else {
+			case progress >= 1:
 				gap = last
+			default:
+				gap = first + progress*(last-first)
 			}
 		}
-		dayGaps[index] = gap
+		result[index] = gap
 	}
-	common := slices.Min(dayGaps)
-	for index, gap := range dayGaps {
-		if dayGaps[index] = 0; gap > common {
-			dayGaps[index] = (gap - common) / (1 - common)
+	common := slices.Min(result)
+	for index, gap := range result {
+		if result[index] = 0; gap > common {
+			result[index] = (gap - common) / (1 - common)
 		}
 	}
-	return dayGaps
+	return result
 }
 
 // listMeasuredDays returns the days for which enough homes have readings.
-func (b *basis) listMeasuredDays(dayGaps []float64) (days []conditions) {
+func (b *basis) listMeasuredDays(gaps dayGaps) (days []conditions) {
 	for index, day := range b.days {
-		if dayGaps[index] <= maxGap {
+		if (1-gaps.initial[index])*(1-gaps.later[index]) >= 1-maxGap {
 			days = append(days, day)
 		}
 	}

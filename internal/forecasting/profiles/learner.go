@@ -110,62 +110,82 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 	return result, nil
 }
 
-// encodeProfile writes the scaled and clipped deviation of home from its group's profile to the start of values, and its gaps
-// and supplement from gapOffset on. Together they have a squared norm of at most profileShare.
+// encodeProfile writes the scaled and clipped projection of the deviation of home from its group's profile to the start of values,
+// and its gaps and probes from gapOffset on. Together they have a squared norm of at most profileShare.
 func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotIndex int) error {
 	var (
-		group, b              = f.getGroup(slotIndex), f.basis
-		deviation             coefficients
-		grams                 [hourCount]matrix
-		supplement            heatingSupplement
-		missingCounts         [hourCount]int
-		homeGaps, segmentSize gaps
+		group, b          = f.getGroup(slotIndex), f.basis
+		design            = b.newDesign()
+		deviation, fitted coefficients
+		homeProbes        probes
+		homeGaps          gaps
+		segmentSizes      [segmentCount]float64
+		firstGapIndex     int // of the half of homeGaps that counts a missing hour
 	)
-	defer func() { deviation, grams, supplement = coefficients{}, [hourCount]matrix{}, heatingSupplement{} }()
-	for hour := range grams { // The basis is orthonormal over all days, from which the missing ones are subtracted.
-		grams[hour] = newIdentityMatrix()
-	}
-	firstDate, weight := weather.ConvertToDate(home.Start), 1/float64(len(b.days))
+	defer func() { deviation, fitted, homeProbes = coefficients{}, coefficients{}, probes{} }()
 	for index := range b.days {
-		var day []float32
-		if dayIndex := int(b.days[index].date) - int(firstDate); dayIndex >= 0 && dayIndex < home.GetDayCount() {
-			day = home.GetDay(dayIndex)
+		day, segment := findDay(home, b.days[index].date), b.findSegment(index)
+		segmentSizes[segment] += hourCount
+		if design.isDayMissing[index] = !slices.ContainsFunc(day, features.IsPlausible); !design.isDayMissing[index] {
+			firstGapIndex = segmentCount
 		}
-		segment := b.findSegment(index)
-		segmentSize[segment] += hourCount
 		for hour := range hourCount {
-			regressors := &b.regressors[index][hour]
-			if day != nil && features.IsPlausible(day[hour]) {
-				deviation[hour].addScaled(regressors, weight*(float64(day[hour])-regressors.computeDot(&group.profile[hour])))
+			if regressors := &b.regressors[index][hour]; day != nil && features.IsPlausible(day[hour]) {
+				deviation[hour].addScaled(regressors, float64(day[hour])-regressors.computeDot(&group.profile[hour]))
 			} else {
-				grams[hour].addOuterProduct(regressors, -weight)
-				missingCounts[hour]++
-				homeGaps[segment]++
+				design.removeHour(index, hour)
+				homeGaps[firstGapIndex+segment]++
 			}
 		}
 	}
-	if dayCount := len(b.days) - slices.Max(missingCounts[:]); dayCount < minHomeDayCount {
+	dayCount := len(b.days) - slices.Max(design.missingCounts[:])
+	if dayCount < minHomeDayCount {
 		return fmt.Errorf("%w: %d days from %s to %s, expected at least %d at each hour", ErrNoReadings, dayCount, f.GetFirstDay(), f.LastDay, minHomeDayCount)
 	}
-	var supplementSquare float64
-	for hour := range grams {
-		supplement[hour] = responseScale * fitHour(&grams[hour], &deviation[hour], weight*float64(missingCounts[hour]))
-		supplementSquare += supplement[hour] * supplement[hour]
+	weights := design.computeWeights()
+	for hour := range deviation {
+		factor := design.factorizeGram(hour)
+		factor.solveLower(&deviation[hour])
+		fitted[hour].addScaled(&deviation[hour], 1/float64(design.countDays(hour)))
+		for column, weight := range weights {
+			deviation[hour][column] = weight * fitted[hour][column]
+		}
+		factor.solveUpper(&fitted[hour])
+	}
+	fitted.addScaled(&group.profile, 1)
+	for index := range b.days {
+		var residualSum float64
+		for hour, kWh := range findDay(home, b.days[index].date) {
+			if features.IsPlausible(kWh) {
+				residualSum += float64(kWh) - b.regressors[index][hour].computeDot(&fitted[hour])
+			}
+		}
+		// The fit has taken regressorCount degrees of freedom from the residuals.
+		homeProbes.addDay(index, weights[heatingIndex]*residualSum/math.Sqrt(float64(dayCount*(dayCount-regressorCount))))
 	}
 	deviation.scaleResponses(responseScale)
-	deviation.scaleComponent(&group.scaledProfile, sizeScale)
+	deviation.scaleComponent(&group.scaledProjection, sizeScale)
 	remainingShare := profileShare
-	for segment, missingCount := range homeGaps {
-		value := gapAmplitude * missingCount / segmentSize[segment]
-		values[gapOffset+segment] = float32(value)
+	for index, missingCount := range homeGaps {
+		value := gapAmplitude * missingCount / segmentSizes[index%segmentCount]
+		values[gapOffset+index] = float32(value)
 		remainingShare -= value * value
 	}
-	factor := min(math.Sqrt(profileShare)/group.clipNorm, math.Sqrt(remainingShare/(deviation.computeDot(&deviation)+supplementSquare)))
+	squaredNorm := deviation.computeDot(&deviation)
+	factor := min(math.Sqrt(profileShare)/group.clipNorm, math.Sqrt(remainingShare/squaredNorm))
+	homeProbes.encodeValues(values[probeOffset:], factor, remainingShare-factor*factor*squaredNorm)
 	for hour := range deviation {
-		values[supplementOffset+hour] = float32(factor * supplement[hour])
 		for column, value := range deviation[hour] {
 			values[hour*regressorCount+column] = float32(factor * value)
 		}
+	}
+	return nil
+}
+
+// findDay returns the readings of home on date, or nil if it has none.
+func findDay(home *readings.Hourly, date weather.Date) []float32 {
+	if dayIndex := int(date) - int(weather.ConvertToDate(home.Start)); dayIndex >= 0 && dayIndex < home.GetDayCount() {
+		return home.GetDay(dayIndex)
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import "math"
 // vector has one value per regressor.
 type vector [regressorCount]float64
 
-// matrix is symmetric or lower triangular. Only its lower triangle is used.
+// matrix is a list of rows. A symmetric one has only its lower triangle.
 type matrix [regressorCount]vector
 
 func newConstantVector(value float64) (v vector) {
@@ -42,6 +42,19 @@ func (m *matrix) addOuterProduct(v *vector, weight float64) {
 			m[row][column] += scaled * v[column]
 		}
 	}
+}
+
+func (m *matrix) addScaled(other *matrix, factor float64) {
+	for row := range m {
+		m[row].addScaled(&other[row], factor)
+	}
+}
+
+func (m *matrix) multiplyVector(v *vector) (product vector) {
+	for row := range m {
+		product[row] = m[row].computeDot(v)
+	}
+	return product
 }
 
 // factorize replaces m by the Cholesky factor L of m plus the diagonal matrix of penalties.

@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// ValueCount is the length of an upload: the coefficients by hour, the quality metrics, the [gaps], and the [heatingSupplement].
-	ValueCount       = supplementOffset + hourCount
-	gapOffset        = coefficientCount + metricCount
-	supplementOffset = gapOffset + segmentCount
+	// ValueCount is the length of an upload: the coefficients by hour, the quality metrics, the [gaps], and the [probes].
+	ValueCount  = probeOffset + probeCount
+	gapOffset   = coefficientCount + metricCount
+	probeOffset = gapOffset + 2*segmentCount
 
 	// DefaultDayCount covers all seasons. It is also the most days that homes fit.
 	DefaultDayCount = 365

@@ -139,7 +139,7 @@ func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	home := f.fleet.Generate(synthetic.Home{MeterID: 1, Profile: synthetic.StorageHeater}, 0, 365)
 	first := f.addRound(home)
-	first.groups[1].precision, first.groups[1].weightedSum = 1e-9, coefficients{} // only the later round counts
+	first.groups[1].pool = pool{} // only the later round counts
 	var squaredError, statedVariance float64
 	regressors := first.basis.computeRegressors(&first.basis.days[10])
 	for range trialCount {
@@ -147,10 +147,9 @@ func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
 		for index := range slot.Mean {
 			slot.Mean[index] = float32(random.NormFloat64() * noiseSigma / slot.Size)
 		}
-		first.addRound(&g, &measurement.Round{NoiseSigma: noiseSigma}, slot, new(gaps))
+		first.addRound(&g, &measurement.Round{NoiseSigma: noiseSigma}, slot)
 		var noise coefficients
-		noise.addScaled(&g.weightedSum, 1/g.precision)
-		noise.addScaled(&first.groups[1].scaledProfile, -1)
+		noise.addScaled(&g.deviationSum, 1/g.precision)
 		noise.scaleResponses(1 / responseScale)
 		for hour := range regressors {
 			kWh := regressors[hour].computeDot(&noise[hour])

@@ -30,7 +30,7 @@ func isMeanClipped(slot measurement.Slot, noiseSigma float64) bool {
 		squaredNorm += float64(value) * float64(value)
 	}
 	if len(slot.Mean) == ValueCount {
-		for _, value := range slot.Mean[gapOffset:supplementOffset] {
+		for _, value := range slot.Mean[gapOffset:probeOffset] {
 			share -= min(float64(value)*float64(value), gapAmplitude*gapAmplitude)
 		}
 	}

@@ -2,7 +2,6 @@ package profiles
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"testing"
 
@@ -118,34 +117,6 @@ func TestKnownIssueFewShortHistoriesOfAnEarlierReleaseAreUndetected(t *testing.T
 	ratio := estimate.DescribeGroups()[0].DailyKWh * DefaultDayCount / sumDays(f.newHeatedHome(DefaultDayCount), 0, DefaultDayCount)
 	if estimate.HasImplausibleSeasons() || ratio > 0.95 {
 		t.Errorf("the issue no longer shows: the ratio to the true load is %.2f, or the seasons are implausible", ratio)
-	}
-}
-
-func TestKnownIssueShortHistoriesMoveASolarForecast(t *testing.T) {
-	t.Parallel()
-	var maxDifference float64
-	for _, startDayOfYear := range []int{62, 123, 184, 245} {
-		f := newSeasonFixture(t, startDayOfYear)
-		homes := f.generateHomes(synthetic.RooftopSolar, 20)
-		complete := f.addMeanRound(homes...)
-		for index, home := range homes {
-			homes[index] = removeDays(home, 0, DefaultDayCount-90)
-		}
-		f.record.Rounds = nil
-		short := f.addMeanRound(homes...)
-		var difference, magnitude float64
-		for date := short.LastDay + 1; date <= short.LastDay+maxSeasonDistance; date++ {
-			expected, completeErr := complete.ForecastDemand(f.fleet.GetWeather(), nil, date)
-			if actual, err := short.ForecastDemand(f.fleet.GetWeather(), nil, date); errors.Join(err, completeErr) == nil {
-				for hour, kWh := range expected[0].Expected {
-					difference, magnitude = difference+actual[0].Expected[hour]-kWh, magnitude+math.Abs(kWh)
-				}
-			}
-		}
-		maxDifference = max(maxDifference, math.Abs(difference)/max(magnitude, 1))
-	}
-	if maxDifference <= 0.05 {
-		t.Errorf("the issue no longer shows: the first week differs by at most %.3f of the load", maxDifference)
 	}
 }
 
