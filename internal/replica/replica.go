@@ -246,6 +246,9 @@ type ClientCounts = core.ClientCounts
 // ReportClients sets the counts by which the other members judge this one's link to its clients.
 func (n *Node) ReportClients(counts ClientCounts) { n.post(func() { n.core.ReportClients(counts) }) }
 
+// ReportSaturation says that clients wait because their transfers fill this replica's link; see [core.Core.ReportSaturation].
+func (n *Node) ReportSaturation() { n.post(n.core.ReportSaturation) }
+
 // WatchAvailability returns a context that is done as soon as requests fail with ErrUnavailable or this
 // replica is a degraded follower, which may be already. Whatever answers clients from the local state must stop then.
 func (n *Node) WatchAvailability() context.Context { return n.availability.Load().ctx }

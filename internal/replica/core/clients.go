@@ -12,6 +12,8 @@ const (
 	affectedShareDivisor = 3
 	// Below minLossPermille, the retransmissions cost less than the loss of the member's capacity; see journal/degraded-replicas.md.
 	minLossPermille = 200
+	// saturationTicks is how long a call of [Core.ReportSaturation] holds. It covers the time in which a limit on transfers recovers.
+	saturationTicks = 10 * ticksPerSecond
 )
 
 // ClientCounts describes a sample of a member's clients.
@@ -28,8 +30,28 @@ func (c *ClientCounts) Code(codec *wire.Codec) {
 	wire.Uint32(codec, &c.BusyCount)
 }
 
-// ReportClients tells the Core this member's current counts.
-func (c *Core) ReportClients(counts ClientCounts) { c.health.clients = counts }
+// ReportClients tells the Core this member's current counts. A sample that has lasted through a saturation includes what the
+// member's own queue has dropped, so its loss is no evidence. A new sample starts empty.
+func (c *Core) ReportClients(counts ClientCounts) {
+	health := &c.health
+	if health.hasSaturatedSample = c.isSaturated() || health.hasSaturatedSample && counts.IsComparable(); health.hasSaturatedSample {
+		counts.LossPermille = 0
+	}
+	health.clients = counts
+}
+
+// ReportSaturation tells the Core that clients wait because their transfers fill this member's link. The member then has no room for
+// another's clients, and its own probes and entries queue. It therefore finds no peer's link slow, and serves although its log trails.
+func (c *Core) ReportSaturation() {
+	c.health.saturationEndTick = c.tickCount + saturationTicks
+	for _, peer := range c.health.peers {
+		if peer.cause == CauseClientLink && c.isSuspected(peer) {
+			peer.evidenceTick = c.tickCount - peer.holdTicks
+		}
+	}
+}
+
+func (c *Core) isSaturated() bool { return c.tickCount < c.health.saturationEndTick }
 
 // IsComparable reports whether the sample is large enough for a comparison with another member's.
 func (c *ClientCounts) IsComparable() bool { return c.TotalCount >= minClientCount }
@@ -41,7 +63,7 @@ func (c *ClientCounts) computeBusyShare() float64 {
 // hasWorseClientLink compares the counts of a peer with this member's.
 func (c *Core) hasWorseClientLink(peer *ClientCounts) bool {
 	own := &c.health.clients
-	if !peer.IsComparable() || !own.IsComparable() {
+	if c.isSaturated() || !peer.IsComparable() || !own.IsComparable() {
 		return false
 	}
 	isLossy := peer.LossPermille >= max(minLossPermille, slownessFactor*own.LossPermille)

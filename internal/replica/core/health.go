@@ -104,6 +104,9 @@ type healthState struct {
 	clients    ClientCounts
 	suspicions []Suspicion // this member's
 	degraded   []Suspicion // those that a majority shares; never modified, only replaced
+
+	saturationEndTick  int64 // see [Core.ReportSaturation]
+	hasSaturatedSample bool  // see [Core.ReportClients]
 }
 
 type peerHealth struct {
@@ -175,7 +178,7 @@ func (c *Core) findEvidence(peer *peerHealth) Cause {
 	case !c.isResponsive(peer):
 	case reportAge >= lateReportTicks && c.exceedsJitter(reportAge) && c.hasReference(peer, nil):
 		return CauseStalls
-	case link.isOverdue(c.tickCount) && c.exceedsJitter(c.tickCount-link.sendTick) && c.hasReference(peer, func(reference *peerHealth) bool {
+	case !c.isSaturated() && link.isOverdue(c.tickCount) && c.exceedsJitter(c.tickCount-link.sendTick) && c.hasReference(peer, func(reference *peerHealth) bool {
 		return !reference.link.isOverdue(c.tickCount) && reference.link.provenRate >= slownessFactor*link.getMaxRate(c.tickCount)
 	}):
 		return CauseLink

@@ -14,7 +14,7 @@ import (
 // are two other conditions:
 //
 //   - It is outdated: it has not applied the leader's watermark; see [Core.AdvanceWatermark].
-//   - It is slow: it applies the log at a fraction of the rate at which the leader did.
+//   - It is slow: it applies the log at a fraction of the rate at which the leader did, unless its clients fill its link; see [Core.ReportSaturation].
 //
 // Both are measured against the leader's heartbeats, which do not queue behind entries.
 
@@ -122,7 +122,7 @@ func (c *Core) tickLag() {
 
 // isLagging reports whether this replica is outdated or slow.
 func (c *Core) isLagging() bool {
-	return c.role != raft.StateLeader && (c.lag.outdatedTicks >= maxOutdatedTicks || c.lag.isSlow)
+	return c.role != raft.StateLeader && (c.lag.outdatedTicks >= maxOutdatedTicks || c.lag.isSlow && !c.isSaturated())
 }
 
 func (c *Core) explainLag() string {

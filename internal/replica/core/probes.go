@@ -69,9 +69,9 @@ func (c *Core) getRequestedProbeSize() (size int64) {
 	return size
 }
 
-// chooseProbeSize does not enlarge the probe on a link that commands have filled already.
+// chooseProbeSize does not enlarge the probe on a link that commands or clients have filled already.
 func (c *Core) chooseProbeSize(link *linkState) int64 {
-	if link.backlogSize > 0 {
+	if link.backlogSize > 0 || c.isSaturated() {
 		return minProbeSize
 	}
 	size := max(minProbeSize, c.getRequestedProbeSize())
