@@ -173,6 +173,36 @@ func TestAbsenceWithinTheQuietPeriodLeavesUnderFivePercentMissing(t *testing.T) 
 	}
 }
 
+// The absence starts with the reset of each meter's connection. Its SYNs are then dropped, or refused by a router.
+func TestChargedMeterReplacesAClosedConnectionWithinItsRetryTime(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var meters sync.WaitGroup
+			link := &absentLink{start: time.Now(), end: time.Now().Add(1500 * time.Millisecond)}
+			for range 200 {
+				meters.Go(func() {
+					ctx, cancel := context.WithCancel(t.Context())
+					defer cancel()
+					session := client.New(client.Options{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+						if isRefused && time.Now().Before(link.end) {
+							return nil, syscall.ENETUNREACH
+						} else if err := link.waitForDelivery(ctx, time.Second); err != nil {
+							return nil, err
+						}
+						cancel()
+						return nil, context.Canceled
+					}}).NewSession([]string{"a", "b", "c"})
+					session.IsCharged, session.GetRetrySpread = true, func() (time.Duration, bool) { return 83 * time.Second, true }
+					_, _ = session.Send(ctx, client.Request{Route: protocol.RouteRecord, Arguments: []any{1}}) // ends with ctx
+				})
+			}
+			if meters.Wait(); time.Since(link.start) > closedRetryTime {
+				t.Errorf("with isRefused %v, the last meter returns after %v, expected at most %v", isRefused, time.Since(link.start), closedRetryTime)
+			}
+		})
+	}
+}
+
 // The meters are not charged, and every replica refuses connections during the outage.
 func TestHoldCoversTheBackoffOfALargeFleet(t *testing.T) {
 	for _, spread := range []time.Duration{0, 24 * time.Second, 83 * time.Second} {
