@@ -9,39 +9,65 @@ import (
 )
 
 // Meters choose their replicas at random, so the slowest would end the uploads alone. The coordinator therefore moves queued
-// meters to a replica that is about to run out of work. journal/upload-balancing.md has the measurements.
+// meters to a replica that would finish earlier. journal/upload-balancing.md has the measurements.
 const (
 	// RouteUploadMove is a route of a shard, for the coordinator.
 	RouteUploadMove protocol.Route = "POST /upload-moves"
 	// UploadMoveInterval is the shortest time between two moves from one replica.
 	UploadMoveInterval = 250 * time.Millisecond
 
-	// minQueueGap is about what a slow replica completes during a move. A faster one keeps more of its queue.
-	minQueueGap = 128
-	// A replica with a queue of busyQueueLength has enough work for now.
-	busyQueueLength = 1536
-	// A move takes a part of the gap, because the previous moves have not arrived, and no more than a replica can complete.
-	gapDivisor, maxMoveCount = 3, 500
+	// minMoveCount is about what a slow replica completes during a move.
+	minMoveCount = 32
+	// A replica whose queues last for busySeconds has enough work for now, and the rates may still change.
+	busySeconds = 2
+	// Remaining times whose ratio is below minTimeRatio may differ by noise. The ratio grows as both replicas work.
+	minTimeRatio = 1.5
+	// An idle replica shows too low a rate. It counts as at least minAssumedRate, and the source's over maxRateRatio.
+	minAssumedRate, maxRateRatio = 100, 4
+	// startMoveCount meters may move to a replica whatever its rate is. Any more need evidence that meters can reach it.
+	startMoveCount = 128
 )
 
-// UploadMove tells a replica to send up to the last Count meters of its upload queue to the replica at Address.
+// UploadMove tells a replica to send meters to the replica at Address.
 type UploadMove struct {
+	// KeyRequestCount is the most of the next requests for the round key that move. The replica has spent nothing on those meters.
+	KeyRequestCount int
+	// Count is the most meters that move from the end of the upload queue. They repeat their proofs.
 	Count   int
 	Address string
 }
 
 // Code implements [wire.Message].
 func (m *UploadMove) Code(c *wire.Codec) {
+	c.Int(&m.KeyRequestCount)
 	c.Int(&m.Count)
 	c.String(&m.Address)
 }
 
-// ComputeMoveCount returns how many meters should move between two replicas with these values of [ReplicaStatus.QueuedUploadCount].
-func ComputeMoveCount(sourceLength, targetLength int) int {
-	if sourceLength-targetLength < minQueueGap || targetLength >= busyQueueLength {
-		return 0
+// CountMeters returns the number of meters of both kinds.
+func (m *UploadMove) CountMeters() int { return m.KeyRequestCount + m.Count }
+
+// NewRefusal returns the answer to a moved meter.
+func (m *UploadMove) NewRefusal() error {
+	return &protocol.Error{Code: protocol.Unavailable, Message: "another replica has a shorter queue", NextAddress: m.Address}
+}
+
+// ComputeUploadMove returns a move, without its address, that brings the two replicas closer to finishing together.
+func ComputeUploadMove(source, target *ReplicaStatus) (move UploadMove) {
+	sourceRate := max(float64(source.UploadRate), minAssumedRate)
+	targetRate := max(float64(target.UploadRate), minAssumedRate, sourceRate/maxRateRatio)
+	sourceSeconds, targetSeconds := float64(source.ConnectedUploadCount)/sourceRate, float64(target.ConnectedUploadCount)/targetRate
+	if float64(target.QueuedPollCount+target.QueuedUploadCount) > busySeconds*targetRate || sourceSeconds < minTimeRatio*targetSeconds {
+		return move
 	}
-	return min((sourceLength-targetLength)/gapDivisor, maxMoveCount)
+	surplus := (sourceSeconds - targetSeconds) / (1/sourceRate + 1/targetRate)
+	// A move takes half of the surplus, because the previous one or that of a third replica may not have arrived.
+	count := min(int(surplus/2), max(int(float64(target.UploadRate)*2*UploadMoveInterval.Seconds()), startMoveCount))
+	if count = min(count, source.QueuedPollCount+source.QueuedUploadCount); count >= minMoveCount {
+		move.KeyRequestCount = min(count, source.QueuedPollCount)
+		move.Count = count - move.KeyRequestCount
+	}
+	return move
 }
 
 // SendUploadMove makes a replica perform move. Nothing depends on its success.

@@ -7,13 +7,13 @@ import (
 	"blindcohort/internal/protocol/control"
 )
 
-// balanceUploads moves meters from a shard's replica, which has just reported status, if another has a much shorter queue.
+// balanceUploads moves meters from a shard's replica, which has just reported status, if another would finish much earlier.
 // moveTime is the time of the last move from that replica.
 func (m *monitor) balanceUploads(ctx context.Context, path replicaPath, status *control.ReplicaStatus, moveTime *time.Time) {
 	if time.Since(*moveTime) < control.UploadMoveInterval {
 		return
 	}
-	if move := m.planUploadMove(status); move.Count > 0 {
+	if move := m.planUploadMove(status); move.CountMeters() > 0 {
 		*moveTime = time.Now()
 		ctx, cancel := context.WithTimeout(ctx, control.UploadMoveInterval)
 		defer cancel()
@@ -34,12 +34,9 @@ func (m *monitor) planUploadMove(source *control.ReplicaStatus) (move control.Up
 		if !target.status.IsServing || target.status.Revision != source.Revision || time.Since(target.answerTime) > control.UploadMoveInterval {
 			continue
 		}
-		// While both have many meters that are yet to reach their queues, the difference of those is noise.
-		if 2*source.ConnectedUploadCount < 3*target.status.ConnectedUploadCount {
-			continue
-		}
-		if count := control.ComputeMoveCount(source.QueuedUploadCount, target.status.QueuedUploadCount); count > move.Count {
-			move = control.UploadMove{Count: count, Address: group.members[index].PublicAddress}
+		if candidate := control.ComputeUploadMove(source, &target.status.ReplicaStatus); candidate.CountMeters() > move.CountMeters() {
+			move = candidate
+			move.Address = group.members[index].PublicAddress
 		}
 	}
 	return move

@@ -10,7 +10,7 @@ import (
 )
 
 func TestUploadsMoveOnlyToAnIdleReplicaThatServes(t *testing.T) {
-	source := control.ReplicaStatus{Group: control.FormatShardGroup(0), IsServing: true, Revision: 5, QueuedUploadCount: 5000, ConnectedUploadCount: 9000}
+	source := control.ReplicaStatus{Group: control.FormatShardGroup(0), IsServing: true, Revision: 5, QueuedUploadCount: 5000, ConnectedUploadCount: 9000, UploadRate: 900}
 	for name, test := range map[string]struct {
 		edit            func(*monitoredReplica)
 		expectedAddress string
@@ -18,6 +18,10 @@ func TestUploadsMoveOnlyToAnIdleReplicaThatServes(t *testing.T) {
 		"idle":             {func(*monitoredReplica) {}, "third"},
 		"busy":             {func(r *monitoredReplica) { r.status.QueuedUploadCount = 2000 }, ""},
 		"about to be busy": {func(r *monitoredReplica) { r.status.ConnectedUploadCount = 7000 }, ""},
+		"busy with keys":   {func(r *monitoredReplica) { r.status.QueuedPollCount = 2000 }, ""},
+		"slow":             {func(r *monitoredReplica) { r.status.ConnectedUploadCount, r.status.UploadRate = 3000, 300 }, ""},
+		"fast":             {func(r *monitoredReplica) { r.status.ConnectedUploadCount, r.status.UploadRate = 9000, 2000 }, "third"},
+		"restarted":        {func(r *monitoredReplica) { r.status.UploadRate = 0 }, "third"},
 		"not served":       {func(r *monitoredReplica) { r.status.IsServing = false }, ""},
 		"behind":           {func(r *monitoredReplica) { r.status.Revision-- }, ""},
 		"silent":           {func(r *monitoredReplica) { r.answerTime = time.Now().Add(-time.Second) }, ""},

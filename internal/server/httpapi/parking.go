@@ -214,6 +214,12 @@ func (q *resumeQueue) countRequests() int {
 	return len(q.elements)
 }
 
+func (q *resumeQueue) countPolls() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.others.Len()
+}
+
 func (q *resumeQueue) signalRelease() {
 	select {
 	case q.released <- struct{}{}:

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
@@ -61,7 +60,7 @@ func (q *uploadQueue) waitInQueue(ctx context.Context, meterID identity.MeterID,
 // replica would admit within moveTime.
 func (t *transferTable) moveUploads(move control.UploadMove) {
 	q, keptCount := &t.queue, int(t.pacer.GetCompletionRate()*moveTime.Seconds())
-	refusal := &protocol.Error{Code: protocol.Unavailable, Message: "another replica has a shorter queue", NextAddress: move.Address}
+	refusal := move.NewRefusal()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.moved == nil {
@@ -81,6 +80,7 @@ func (s *Service) serveUploadMove(ctx context.Context, call *httpapi.Call) error
 	if err := call.ReadMessage(ctx, maxSmallMessageSize, &move); err != nil {
 		return err
 	}
+	s.publisher.MoveKeyRequests(move)
 	s.transfers.moveUploads(move)
 	return nil
 }
