@@ -5,7 +5,7 @@ import { decodeMessage, type Codec } from "./encoding.js";
 import { checkCondition, checkRange } from "./errors.js";
 import { Announcement, Bundle, CheckIn, RoundKey, Task } from "./messages.js";
 import { ReplicaGroup, type Environment, type Send } from "./replica-group.js";
-import { RetryableError } from "./transport.js";
+import { RetryableError, type Request } from "./transport.js";
 
 const WAIT_MS = 20_000;
 /** The coordinator waits only briefly for the meters of a silent replica to upload elsewhere. */
@@ -26,10 +26,33 @@ export interface PollAnswer {
   bundle: Bundle | null;
 }
 
-export interface KeyOffer {
-  roundKey: RoundKey;
-  /** Of the replica that has sent the key, unless that is no shard's. */
+/** The headers of the round key, or of a probe. */
+export interface UploadOffer {
+  /** Of the replica that has answered, unless that is no shard's. */
   replicaNonce: Buffer | null;
+  /** The end of the upload window by `performance.now()`, or Infinity if the server states none. */
+  deadlineMs: number;
+}
+
+export interface KeyOffer extends UploadOffer {
+  roundKey: RoundKey;
+  /** The size of the key, and the time from its headers to its end. */
+  size: number;
+  downloadMs: number;
+}
+
+async function requestOffer(send: Send, request: Request) {
+  const offer: UploadOffer = { replicaNonce: null, deadlineMs: Infinity };
+  let headerTimeMs: number | undefined;
+  const body = await send({
+    ...request,
+    onNonce: (nonce) => (offer.replicaNonce = nonce.length === NONCE_SIZE ? nonce : null),
+    onUploadTime: (uploadTimeMs) => {
+      headerTimeMs = performance.now();
+      offer.deadlineMs = headerTimeMs + uploadTimeMs;
+    },
+  });
+  return { offer, body, downloadMs: headerTimeMs === undefined ? 0 : performance.now() - headerTimeMs };
 }
 
 export function isBefore(left: Cursor, right: Cursor): boolean {
@@ -125,16 +148,20 @@ export class Api {
   /** Waits for the upload phase. Throws a FinalStatusError with status 410 if that has ended. */
   fetchRoundKey(round: bigint): Promise<KeyOffer> {
     return this.group.retryRequests(async (send) => {
-      let replicaNonce: Buffer | null = null;
-      const response = await send({
+      const { offer, body, downloadMs } = await requestOffer(send, {
         method: "GET",
         path: `/rounds/${round}/key`,
         waitMs: KEY_WAIT_MS,
         maxResponseSize: 256 << 10,
-        onNonce: (nonce) => (replicaNonce = nonce.length === NONCE_SIZE ? nonce : null),
       });
-      return { roundKey: decodeMessage(RoundKey, response), replicaNonce };
+      return { ...offer, roundKey: decodeMessage(RoundKey, body), size: body.length, downloadMs };
     });
+  }
+
+  /** Returns the current headers of the round key. A FinalStatusError of 410 says that the uploads have closed. */
+  async postProbe(round: bigint): Promise<UploadOffer> {
+    const request: Request = { method: "POST", path: `/rounds/${round}/probes`, body: Buffer.alloc(0) };
+    return (await this.group.retryRequests((send) => requestOffer(send, request))).offer;
   }
 
   async postCheckIn(round: bigint, checkIn: CheckIn): Promise<void> {

@@ -1,7 +1,7 @@
 // The steps of a round (docs/spec/wire/meter.md, "A round").
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Api, isBefore, type PollAnswer } from "./api.js";
+import { Api, isBefore, type PollAnswer, type UploadOffer } from "./api.js";
 import { chargeEncryption } from "./budget.js";
 import {
   checkBundle,
@@ -54,6 +54,9 @@ import { computePartition } from "./sortition.js";
 import type { Storage } from "./storage.js";
 import { FinalStatusError } from "./transport.js";
 import { Uploader } from "./upload.js";
+
+/** After a longer download of the key, a replica no longer counts the meter as one that is about to upload. */
+const SILENCE_TIMEOUT_MS = 6000;
 
 export interface Update {
   slot: number;
@@ -265,15 +268,26 @@ export class Meter {
     await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
 
     const update = this.loadUpdate();
-    const { roundKey, replicaNonce } = await this.retryDuringOutage(context, shardIndex, () =>
-      this.api.fetchRoundKey(round),
-    );
+    const keyOffer = await this.retryDuringOutage(context, shardIndex, () => this.api.fetchRoundKey(round));
     const { certificateDigest, parameters, latticeKey, countKey } = verifyRoundKey(
-      roundKey,
+      keyOffer.roundKey,
       context,
       bundle,
       this.options.authorityKey,
     );
+    const { slotCount, dimension, bodyBits, droppedBits } = parameters;
+    const minUploadSize = (slotCount * dimension * (bodyBits - droppedBits)) / 8;
+    const uploadMs = (keyOffer.downloadMs * minUploadSize) / keyOffer.size;
+    const fitsWindow = ({ deadlineMs }: UploadOffer) => performance.now() + uploadMs < deadlineMs;
+    // An outage during the download has extended the phase. The phase may also have ended during a slow one.
+    const offer =
+      fitsWindow(keyOffer) && keyOffer.downloadMs <= SILENCE_TIMEOUT_MS
+        ? keyOffer
+        : await this.retryDuringOutage(context, shardIndex, () => this.api.postProbe(round));
+    if (!fitsWindow(offer)) {
+      this.options.log("skipping the round: the upload would end after its deadline");
+      return null;
+    }
 
     checkExpiry(context.task);
     const checkInAgeMs = Math.max(Math.abs(Date.now() - checkInTimeMs), performance.now() - checkInUptimeMs);
@@ -313,7 +327,7 @@ export class Meter {
     };
     this.storage.saveState({ ...charge, pendingUpload });
 
-    const receiptPath = await this.deliverUpload(replicaNonce);
+    const receiptPath = await this.deliverUpload(offer.replicaNonce);
     return receiptPath === null ? null : { receiptPath, secrets: { contribution, plaintext } };
   }
 

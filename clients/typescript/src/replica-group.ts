@@ -18,6 +18,8 @@ const MAX_CHARGED_CONNECT_MS = MAX_RETRY_GAP_MS / 8;
 const MAX_CHARGED_BACKOFF_MS = Math.floor(MAX_RETRY_GAP_MS / 12);
 /** After this many short connection attempts, the next may take MAX_CHARGED_SILENCE_MS, which suits a long round trip. */
 const MAX_SHORT_CONNECT_COUNT = 3;
+/** MAX_RETRY_GAP_MS holds while at most this many replicas are silent. */
+const MAX_SILENT_REPLICA_COUNT = 2;
 
 /** The shard has not served for MAX_OUTAGE_MS, and the group has switched to its fallback addresses. */
 export class UnreachableError extends Error {}
@@ -78,21 +80,25 @@ export class ReplicaGroup {
     let deferralStartMs = Infinity;
     let hasFollowed = false;
     let shortConnectCount = 0;
+    let ciphertextTimeoutCount = 0;
     for (let failureCount = 1; ; failureCount++) {
       const address = this.addresses[this.replicaIndex % this.addresses.length];
       const isCharged = this.environment.isCharged?.() ?? false;
       const isShortConnect = shortConnectCount < MAX_SHORT_CONNECT_COUNT;
       const connectTimeoutMs = isShortConnect ? MAX_CHARGED_CONNECT_MS : MAX_CHARGED_SILENCE_MS;
       let requestQueueTimeoutMs = Infinity;
+      let method: Request["method"] | undefined;
       try {
         return await sendRequests(async (request) => {
           requestQueueTimeoutMs = request.waitMs || this.addresses.length === 1 ? Infinity : queueTimeoutMs;
-          // Node.js cannot see acknowledgments, so a ciphertext on a slow link may need the doubled timeout.
-          const isLimited = isCharged && request.method !== "PUT";
+          ({ method } = request);
+          // Node.js cannot see acknowledgments. Only more timeouts of the ciphertext than replicas may be silent show a slow link.
+          const doublingCount = method === "PUT" ? ciphertextTimeoutCount - MAX_SILENT_REPLICA_COUNT : 0;
+          const maxSilenceMs = MAX_CHARGED_SILENCE_MS * 2 ** Math.max(doublingCount, 0);
           const response = await transport(
             address,
             { ...request, queueTimeoutMs: requestQueueTimeoutMs, ...(isCharged && { connectTimeoutMs }) },
-            isLimited ? Math.min(timeoutMs, MAX_CHARGED_SILENCE_MS) : timeoutMs,
+            isCharged ? Math.min(timeoutMs, maxSilenceMs) : timeoutMs,
           );
           outageStartMs = Infinity;
           return response;
@@ -124,6 +130,7 @@ export class ReplicaGroup {
           hasFollowed = true;
         } else if (!keepsReplica) this.replicaIndex++;
         if (failure.kind === "timeout") timeoutMs = Math.min(2 * timeoutMs, MAX_TIMEOUT_MS);
+        if (failure.kind === "timeout" && method === "PUT") ciphertextTimeoutCount++;
         shortConnectCount = failure.kind === "unanswered" && isShortConnect ? shortConnectCount + 1 : 0;
         const maxBackoffMs = isCharged ? MAX_CHARGED_BACKOFF_MS : MAX_BACKOFF_MS;
         const backoffMs = Math.min(INITIAL_BACKOFF_MS * 2 ** (failureCount - 1), maxBackoffMs);

@@ -29,6 +29,8 @@ export interface Request {
   maxResponseSize?: number;
   /** Receives the `Replica-Nonce` header of a 200 response. */
   onNonce?: (nonce: Buffer) => void;
+  /** Receives the `Upload-Ms` header of a 200 response, before its body arrives. */
+  onUploadTime?: (uploadTimeMs: number) => void;
   /** The `Stored-Bundle` header of a poll. */
   storedBundle?: string;
   /** Receives the `Announcement` header of a 200 response, whose body is then the bundle. */
@@ -108,6 +110,7 @@ export function createHttpsTransport(
       body,
       receipt,
       onNonce,
+      onUploadTime,
       storedBundle,
       onAnnouncement,
       isResend,
@@ -179,6 +182,8 @@ export function createHttpsTransport(
       outgoing.on("response", (response) => {
         timeout = inactivityTimeoutMs; // the server no longer holds the request
         outgoing.setTimeout(timeout);
+        if (onUploadTime && response.statusCode === 200 && "upload-ms" in response.headers)
+          onUploadTime(Number(response.headers["upload-ms"]) || 0);
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", handleError);

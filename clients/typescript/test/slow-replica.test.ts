@@ -112,3 +112,23 @@ test("a charged meter limits its timeouts, and every fourth connection attempt i
     [4000, 8000, 10_000, 10_000, 10_000, 10_000, 10_000],
   );
 });
+
+test("a charged meter limits the ciphertext's timeout until three transfers have timed out", async () => {
+  const outageTimeoutCount = 4;
+  const ciphertextTimeouts: number[] = [];
+  let recordCount = 0;
+  const group = new ReplicaGroup(["a.invalid:1", "b.invalid:1", "c.invalid:1"], {
+    transport: (_, { method }, timeoutMs) =>
+      (method === "PUT" ? ciphertextTimeouts.push(timeoutMs) > 4 : ++recordCount > outageTimeoutCount)
+        ? Promise.resolve(Buffer.alloc(0))
+        : Promise.reject(new RetryableError("silent", "timeout")),
+    signal: AbortSignal.timeout(600_000),
+    log: () => undefined,
+    isCharged: () => true,
+  });
+  await group.retryRequests(async (send) => {
+    await send({ method: "POST", path: "/" });
+    await send({ method: "PUT", path: "/" });
+  });
+  assert.deepEqual(ciphertextTimeouts, [10_000, 10_000, 10_000, 20_000, 40_000]);
+});
