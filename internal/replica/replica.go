@@ -198,7 +198,7 @@ func (n *Node) Barrier(ctx context.Context) error { return n.runRequest(ctx, n.c
 // The new replica is opened on an empty directory, before or after this call, with an ID that the
 // group has never used. The replacement continues if ctx ends; repeating the call is harmless. Until
 // the new replica has caught up, a call that changes either oldID or replacement supersedes the pending one,
-// and a call that changes both is refused.
+// unless that has begun after the call. A call that changes both is refused.
 func (n *Node) ReplaceMember(ctx context.Context, oldID uint64, replacement Member) error {
 	if err := n.Barrier(ctx); err != nil { // an outdated membership could cause a refusal
 		return err

@@ -11,4 +11,4 @@ is no longer joining, to get the group's verdict. Two commands that start within
 
 **Test.** `TestWaitingReplacementDoesNotUndoItsCorrection` fails if the command keeps repeating its request.
 
-**Cost.** Status polls while the command waits. Numbering the requests would order all of them, but changes the peer protocol.
+**Cost.** Status polls while the command waits. Numbering the requests would order all of them, but changes the peer protocol, which [a later fix](concurrent-replacements-alternated.md) did.

@@ -170,7 +170,7 @@ func (c *Core) Step(message Message) {
 	case message.Kind == KindNotLeader, message.Kind == KindOverload:
 		c.handleRefusal(message.Kind, message.Request)
 	case message.Kind == KindReplace:
-		c.beginReplacement(*message.Replacement)
+		c.beginReplacement(*message.Replacement, message.MembershipVersion)
 	default:
 		c.stepRaft(message)
 	}

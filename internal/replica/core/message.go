@@ -70,6 +70,8 @@ type Message struct {
 	// Start is the cold start that a query proposes, or the confirmed one of a leader.
 	Start  Start
 	Health *HealthReport
+	// MembershipVersion is the one under which the request for Replacement has started.
+	MembershipVersion uint64
 	// PaddingSize is the number of zeros that follow a probe or its echo.
 	PaddingSize uint32
 }
@@ -89,7 +91,9 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.ListFunc(c, &m.RetiredIDs, wire.Uint64)
 	wire.Optional(c, &m.Snapshot)
 	wire.Optional(c, &m.Report)
-	wire.Optional(c, &m.Replacement)
+	if wire.Optional(c, &m.Replacement); m.Replacement != nil {
+		wire.Uint64(c, &m.MembershipVersion)
+	}
 	wire.Optional(c, &m.StateLoss)
 	wire.Optional(c, &m.Leader)
 	m.History.Code(c)

@@ -24,7 +24,23 @@ func (r *Replacement) Code(c *wire.Codec) {
 
 type pendingReplacement struct {
 	Replacement
-	sequence uint64
+	sequence          uint64
+	membershipVersion uint64 // at the start of the request
+}
+
+// isChangedBy reports whether r has not begun in m, or would correct the pending replacement.
+func (m *Membership) isChangedBy(r Replacement) bool {
+	return !m.HasMember(r.New.ID) || m.isLearner(r.New.ID) && m.LeavingID != r.OldID
+}
+
+// checkRequest is [Membership.checkReplacement] for a request that started under membershipVersion. It may supersede only
+// a replacement that was pending then, so neither its repetitions nor a concurrent request undo a later one.
+func (m *Membership) checkRequest(r Replacement, membershipVersion uint64) error {
+	err := m.checkReplacement(r)
+	if err == nil && m.Phase == PhaseLearner && m.Version > membershipVersion && m.isChangedBy(r) {
+		return fmt.Errorf("another request was accepted since this one began: replica %d now replaces replica %d; repeat this one to supersede that", m.JoiningID, m.LeavingID)
+	}
+	return err
 }
 
 // checkReplacement returns an error unless r is possible, in progress or complete.
@@ -55,16 +71,16 @@ func (c *Core) Replace(replacement Replacement) uint64 {
 		return sequence
 	}
 	sequence := c.newRequestID().Sequence
-	c.requests.replacements = append(c.requests.replacements, pendingReplacement{replacement, sequence})
+	c.requests.replacements = append(c.requests.replacements, pendingReplacement{replacement, sequence, c.getNewestMembership().Version})
 	return sequence
 }
 
 func (c *Core) sendReplacements() {
 	for _, pending := range c.requests.replacements {
 		if c.role == raft.StateLeader {
-			c.beginReplacement(pending.Replacement)
+			c.beginReplacement(pending.Replacement, pending.membershipVersion)
 		} else if c.leaderID != 0 {
-			c.send(Message{Kind: KindReplace, To: c.leaderID, Replacement: &pending.Replacement})
+			c.send(Message{Kind: KindReplace, To: c.leaderID, Replacement: &pending.Replacement, MembershipVersion: pending.membershipVersion})
 		}
 	}
 }
@@ -72,7 +88,7 @@ func (c *Core) sendReplacements() {
 func (c *Core) finishReplacements() {
 	membership := c.getNewestMembership()
 	c.requests.replacements = slices.DeleteFunc(c.requests.replacements, func(pending pendingReplacement) bool {
-		err := membership.checkReplacement(pending.Replacement)
+		err := membership.checkRequest(pending.Replacement, pending.membershipVersion)
 		if err == nil && !membership.hasCompleted(pending.Replacement) {
 			return false
 		}
@@ -81,10 +97,9 @@ func (c *Core) finishReplacements() {
 	})
 }
 
-func (c *Core) beginReplacement(replacement Replacement) {
+func (c *Core) beginReplacement(replacement Replacement, membershipVersion uint64) {
 	m := &c.membership
-	isChange := !m.HasMember(replacement.New.ID) || m.isLearner(replacement.New.ID) && m.LeavingID != replacement.OldID
-	if m.Phase != PhaseJoint && isChange && m.checkReplacement(replacement) == nil {
+	if m.Phase != PhaseJoint && m.isChangedBy(replacement) && m.checkRequest(replacement, membershipVersion) == nil {
 		c.proposeMembership(m.addLearner(replacement))
 	}
 }

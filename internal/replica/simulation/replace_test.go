@@ -158,3 +158,28 @@ func TestLearnerFindsASurvivorOutsideItsContacts(t *testing.T) {
 		}
 	})
 }
+
+// The request that the group accepts first stays open, and is sent to the leader again at every tick.
+func TestOpenRequestNeverUndoesAReplacementThatBeganAfterIt(t *testing.T) {
+	for _, isConcurrent := range []bool{false, true} {
+		runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+			learner := w.addMachine()
+			for index, m := range followers {
+				m.process.requests[m.process.core.Replace(core.Replacement{OldID: followers[1-index].id, New: newMember(learner.id)})] = request{isReplacement: true}
+				if !isConcurrent {
+					w.runFor(time.Second)
+				}
+			}
+			w.runFor(time.Second)
+			accepted, refused := followers[1], followers[0]
+			if isConcurrent && len(accepted.process.requests) == 0 {
+				accepted, refused = refused, accepted
+			}
+			err := refused.process.lastErr
+			require(err != nil && strings.Contains(err.Error(), "now replaces"), "a refusal", "isConcurrent = %v: error = %v", isConcurrent, err)
+			learner.start()
+			w.runUntil("the request ends", 5*time.Second, func() bool { return len(accepted.process.requests) == 0 })
+			requireNoError(accepted.process.lastErr)
+		})
+	}
+}

@@ -29,7 +29,7 @@ func listSampleMessages() []core.Message {
 		{Kind: core.KindSnapshot, Term: 1, Snapshot: &core.Snapshot{Membership: membership, Size: 4, Data: []byte("data")}},
 		{Kind: core.KindQuery, Request: core.RequestID{Incarnation: 1, Sequence: 2}, RetiredIDs: []uint64{7}},
 		{Kind: core.KindReport, Report: &core.Report{Term: 3, Membership: membership, FencedCount: 1}},
-		{Kind: core.KindReplace, Replacement: &core.Replacement{OldID: 1, New: membership.Members[0]}},
+		{Kind: core.KindReplace, Replacement: &core.Replacement{OldID: 1, New: membership.Members[0]}, MembershipVersion: 2},
 		{Kind: core.KindHealth, Health: &core.HealthReport{Incarnation: 1, ReceivedBytes: 2, ProbeSize: 3, DiskDelayTicks: 4,
 			Clients: core.ClientCounts{TotalCount: 7, LossPermille: 6, BusyCount: 2}, Suspicions: []core.Suspicion{{ID: 5, Cause: core.CauseDisk}}}},
 		{Kind: core.KindProbe, PaddingSize: 50},
