@@ -30,11 +30,19 @@ The rejected ones were only argued.
 1. Only a new policy raised the list. Meters outside a pilot then ignored all its leases, and would have missed a replaced server. A lease now raises it too, while the last enrollment still refuses the policy.
 2. A copy that recovers such a task gets the fleet's number without the fleet. The chain therefore states the counts, and the copy adds the meters that it lacks to the population.
 3. A recovery that keeps a policy's number checked no population, although it raises the list.
+4. Two copies that revoke one name in the same second have equal numbers, and the merge dropped one. A recovery now revokes that name again.
+5. A simulation's task inherits summaries without adding its budget. The authority and the coordinator therefore add every budget that they have seen.
 
 ## Cost
 
 A task grows by 40 bytes whenever the fleet, the epoch or the largest budget has grown, and such an entry counts toward the 8,192 ancestors. `revoke-certificate` with a name waits for the next second, and `authority lease` reads the enrollments.
 Meters that have outgrown a pilot wait at their configured servers until its next lease. `tasks.state` has version 6, because a released authority would sign without updating the summaries.
+
+## The upgrade
+
+A deployment of 39375743 with 420 meters, three of them real processes, ran a round under its second task. The servers, the authority and one meter were then upgraded. Four further rounds had every receipt:
+under the existing task; after a rotation with two revoked names and an unpublished task, with a known bound; under a copy's task, which a released meter of the lost enrollment refused; and with that meter and its
+first credential, once the copy had enrolled its file. Both releases refused the certificate that the lost directory had issued. This ran once.
 
 ## What remains
 

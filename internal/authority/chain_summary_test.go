@@ -57,3 +57,12 @@ func TestReleasedDirectoryKnowsOnlyItsLatestBudget(t *testing.T) {
 		expectBudgetSummary(t, task, lastUnknownSequence, max(released.ComputeBudget(), next.ComputeBudget()))
 	})
 }
+
+// A simulation signs without a registry, so its task inherits summaries that omit its own budget.
+func TestRecoveredTaskAddsItsOwnBudget(t *testing.T) {
+	registry, large := newRegistry(t), newPolicy(8, 1e-7)
+	first := startTask(registry)
+	large.Sequence, large.BudgetEpoch, large.ReceiptKey, large.SigningUnixNano = 2, 1, first.Policy.ReceiptKey, first.Policy.SigningUnixNano
+	mustSucceed(registry.RecoverTask(mustSucceed(registry.authority.SignSuccessor(policy.Task{Policy: large, Lease: first.Lease}, first)), false))
+	expectBudgetSummary(t, startTask(registry), 1, large.ComputeBudget())
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -131,4 +132,19 @@ func TestRevocationOfANameRisesAfterAClockThatWasAhead(t *testing.T) {
 	if revoked := newRevokedName("operator", latest); revoked.Sequence <= futureSequence {
 		t.Errorf("the revocation has the number %d, expected more than %d", revoked.Sequence, futureSequence)
 	}
+}
+
+func TestRecoveryMergesTwoRevocationsOfTheSameSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, older := newRegistryWithCopy(t)
+		var revocations sync.WaitGroup
+		for _, registry := range []*Registry{original, older} {
+			revocations.Go(func() { releasedtest.Check(t, registry.RevokeCertificates(nil, []string{"operator"})) })
+		}
+		revocations.Wait()
+		published, own := mustSucceed(original.GetCurrentTask()), older.GetTrust().GetKeyring()
+		mustSucceed(older.RecoverTask(published, false))
+		recovered := mustSucceed(older.GetCurrentTask())
+		releasedtest.Check(t, errors.Join(protocol.CheckTaskPublication(published, recovered), own.CheckSuccessor(&recovered.Keyring)))
+	})
 }

@@ -121,10 +121,10 @@ func (a *Authority) recoverKeyring(signed *policy.Task, latestKey identity.Publi
 	return a.signKeyring(mergeKeyrings(own, other, added))
 }
 
-// extendRevokedNames repeats each revocation of own that misses certificates which an earlier release has issued under other.
+// extendRevokedNames repeats each revocation of own whose number other has reached, by a revocation of its own or as a keyring of an earlier release.
 func extendRevokedNames(own, other *identity.Keyring) (extended []identity.RevokedName) {
 	for _, revoked := range own.RevokedNames {
-		if revoked.Sequence <= other.Sequence && !other.IncludesRevocation(revoked) {
+		if revoked.Sequence <= max(other.Sequence, other.GetNameSequence(revoked.Name)) && !other.IncludesRevocation(revoked) {
 			extended = append(extended, newRevokedName(revoked.Name, other))
 		}
 	}

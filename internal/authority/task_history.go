@@ -56,13 +56,12 @@ func (s *taskState) extendChain(others ...*policy.Task) {
 	}
 	s.chain = policy.NewChain(time.Now(), others...)
 	for _, parent := range others {
-		if p := &parent.Policy; parent.Chain.MergeSummaries(p.BudgetEpoch).LargestBudget == 0 { // an earlier release has signed it
-			summary := policy.ChainSummary{BudgetEpoch: p.BudgetEpoch, LargestBudget: p.ComputeBudget()}
-			if p.MayContinueEpoch() {
-				summary.LastUnknownSequence = p.Sequence - 1
-			}
-			s.chain.AddSummary(summary)
+		p := &parent.Policy
+		summary := policy.ChainSummary{BudgetEpoch: p.BudgetEpoch, LargestBudget: p.ComputeBudget()}
+		if p.MayContinueEpoch() && parent.Chain.MergeSummaries(p.BudgetEpoch).LargestBudget < summary.LargestBudget { // its signer kept no summaries
+			summary.LastUnknownSequence = p.Sequence - 1
 		}
+		s.chain.AddSummary(summary)
 	}
 }
 

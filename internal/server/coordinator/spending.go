@@ -44,20 +44,21 @@ func (s *State) carrySpendingInto(task *policy.Task) {
 // that never reached the cluster, and the cluster's own record must cover the others.
 func (s *State) boundEpochBudgets(task *policy.Task) float64 {
 	summary, recordedRho := task.Chain.MergeSummaries(task.Policy.BudgetEpoch), s.boundBudgetsBefore(&task.Policy)
-	switch {
-	case summary.LargestBudget == 0:
+	if summary.LargestBudget == 0 {
 		return recordedRho
-	case recordedRho > 0 || summary.LastUnknownSequence == 0:
-		return max(recordedRho, summary.LargestBudget)
-	case s.task == nil || s.task.Policy.Sequence < summary.LastUnknownSequence:
+	}
+	isKnown := recordedRho > 0 || summary.LastUnknownSequence == 0
+	if s.task != nil {
+		current, isCovered := &s.task.Policy, true
+		if current.BudgetEpoch == task.Policy.BudgetEpoch {
+			recordedRho, isCovered = max(s.earlierBudgetRho, current.ComputeBudget()), control.FindLargestBudget(current, s.earlierBudgetRho) > 0
+		}
+		isKnown = isKnown || isCovered && current.Sequence >= summary.LastUnknownSequence
+	}
+	if !isKnown {
 		return 0
-	case s.task.Policy.BudgetEpoch < task.Policy.BudgetEpoch:
-		return summary.LargestBudget
 	}
-	if currentRho := control.FindLargestBudget(&s.task.Policy, s.earlierBudgetRho); currentRho > 0 {
-		return max(currentRho, summary.LargestBudget)
-	}
-	return 0
+	return max(recordedRho, summary.LargestBudget)
 }
 
 // boundBudgetsBefore bounds the budgets before the policy next by the cluster's own record, or returns 0. A task that the

@@ -14,15 +14,16 @@ func TestChainBoundsTheBudgetsOfUnpublishedTasks(t *testing.T) {
 		summary     policy.ChainSummary
 		expectedRho float64
 	}{
-		"no summary":                        {recordedRho, policy.ChainSummary{BudgetEpoch: 1}, 0},
-		"whole epoch":                       {0, policy.ChainSummary{BudgetEpoch: 1, LargestBudget: smallRho}, smallRho},
-		"whole epoch, new cluster":          {-1, policy.ChainSummary{BudgetEpoch: 1, LargestBudget: smallRho}, smallRho},
-		"smaller than the recorded budgets": {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: smallRho}, recordedRho},
-		"larger than the recorded budgets":  {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, largeRho},
-		"task that neither knows":           {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 4, LargestBudget: largeRho}, 0},
-		"earlier task that neither knows":   {0, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, 0},
-		"part of the epoch, new cluster":    {-1, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, 0},
-		"later epoch":                       {0, policy.ChainSummary{BudgetEpoch: 2, LastUnknownSequence: 3, LargestBudget: smallRho}, smallRho},
+		"no summary":                         {recordedRho, policy.ChainSummary{BudgetEpoch: 1}, 0},
+		"whole epoch":                        {0, policy.ChainSummary{BudgetEpoch: 1, LargestBudget: smallRho}, smallRho},
+		"whole epoch, without a task it ran": {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LargestBudget: smallRho}, recordedRho},
+		"whole epoch, new cluster":           {-1, policy.ChainSummary{BudgetEpoch: 1, LargestBudget: smallRho}, smallRho},
+		"smaller than the recorded budgets":  {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: smallRho}, recordedRho},
+		"larger than the recorded budgets":   {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, largeRho},
+		"task that neither knows":            {recordedRho, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 4, LargestBudget: largeRho}, 0},
+		"earlier task that neither knows":    {0, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, 0},
+		"part of the epoch, new cluster":     {-1, policy.ChainSummary{BudgetEpoch: 1, LastUnknownSequence: 3, LargestBudget: largeRho}, 0},
+		"later epoch":                        {0, policy.ChainSummary{BudgetEpoch: 2, LastUnknownSequence: 3, LargestBudget: smallRho}, smallRho},
 	} {
 		s := newPhaseState(protocol.PhaseIdle)
 		s.task, s.hasVersion5Rules, s.earlierBudgetRho = new(*s.task), true, test.earlierRho
