@@ -26,6 +26,7 @@ func TuneRuntime(config *Config) {
 	if config.Group == control.CoordinatorGroup {
 		memoryLimit = coordinatorSize
 	}
+	adviseHugePages(memoryLimit)
 	// Most of the heap is short-lived buffers, so the default setting collects many times a second.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
