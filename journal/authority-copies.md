@@ -36,6 +36,7 @@ The rejected ones were only argued.
 ## Cost
 
 A task grows by 40 bytes whenever the fleet, the epoch or the largest budget has grown, and such an entry counts toward the 8,192 ancestors. `revoke-certificate` with a name waits for the next second, and `authority lease` reads the enrollments.
+For 300,000 meters on two shared cores, it takes 0.24 to 0.29 s instead of 0.04, and `authority task` 0.33 to 0.47 s against 0.35 to 0.44, in three alternating runs.
 Meters that have outgrown a pilot wait at their configured servers until its next lease. `tasks.state` has version 6, because a released authority would sign without updating the summaries.
 
 ## The upgrade
