@@ -67,11 +67,12 @@ func (s *Service) queueParticipations(state *State, started meterList) {
 	}
 }
 
-// Run commits the queued participations and runs the replica's timers until ctx is done. Otherwise a shard acts
+// Run commits the queued participations and batches, and runs the replica's timers until ctx is done. Otherwise a shard acts
 // only on requests.
 func (s *Service) Run(ctx context.Context) {
 	var timers sync.WaitGroup
 	timers.Go(func() { s.publisher.WatchCoordinator(ctx) })
+	timers.Go(func() { s.proposeRetainedBatches(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
