@@ -19,11 +19,8 @@ replace_constants server/config.go defaultMaxConnectionCount=500
 # All meters share 200 source addresses, whose shares of so few connections differ by chance.
 replace_text server/httpapi/admission.go 's|(MaxActiveCount =) 6000|\1 200|' 's|(minActiveReserve =) 3000|\1 150|' 's|(RefusalShare =) 32|\1 8|' \
 	's|(meterConnectionCount =) 3|\1 40|' 's|MinRate: 500, InitialRate: 3800, ShortQueueLength: 10_000|MinRate: 12, InitialRate: 95, ShortQueueLength: 250|'
-if [ -n "${WITHOUT_TASK-}" ]; then
-	replace_text meter/arrival.go 's|err := m.acceptTask\(encoded\); err != nil|err := error(nil); true|'
-fi
 write_overlay
 go build -overlay "$directory/overlay.json" -o "$directory/blindcohort" ./cmd/blindcohort
 
-sed "s/25_000/$meter_count/" experiments/scaled-million/scaled.toml >"$directory/scaled.toml"
+sed "s/25_000/$meter_count/; ${WITHOUT_TASK:+1a start_without_task = true}" experiments/scaled-million/scaled.toml >"$directory/scaled.toml"
 TMPDIR=$directory unshare -n experiments/scaled-million/simulate.sh "$directory" "$network_rate"

@@ -119,6 +119,26 @@ faults = [{ round = 1, phase = "upload", progress = 0.5, action = "kill", target
 	s.checkError(s.startCommand("check history --optional versions,outage,independence")())
 }
 
+func TestMetersStartWithoutATask(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, fleetText+"\nstart_without_task = true")
+	s.checkError(s.startCommand("simulate scenario.toml --report report.json --history history")())
+	directory, taskRequestCount := filepath.Join(s.directory, "history"), 0
+	parts, err := history.ListParts(directory)
+	s.checkError(err)
+	for _, part := range parts {
+		s.checkError(history.Read(directory, part, func(record *history.Record) error {
+			if record.Exchange != nil && strings.Contains(record.Exchange.Path, "/task/") {
+				taskRequestCount++
+			}
+			return nil
+		}))
+	}
+	if rosterCount := s.readReport().Rounds[0].RosterCount; taskRequestCount < rosterCount {
+		t.Errorf("the history has %d requests for the task, expected one from each of %d meters", taskRequestCount, rosterCount)
+	}
+}
+
 func TestSegmentsFetchModelsBeforeALongRound(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, fleetText+`

@@ -135,9 +135,11 @@ func (s *session) participate(ctx context.Context) (isFinished bool) {
 	}
 }
 
-// installMeter enrolls a meter that is online for the first time, and stores the task on its disk.
+// installMeter enrolls a meter that is online for the first time, and stores the task on its disk unless the scenario omits that.
 func (s *session) installMeter() error {
-	s.home.enroll(s.round.authority)
+	if s.home.enroll(s.round.authority); s.round.scenario.StartsWithoutTask {
+		return nil
+	}
 	instance, err := meter.New(s.newMeterConfig(s.home.disk, client.Options{}))
 	if err != nil {
 		return err

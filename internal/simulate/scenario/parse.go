@@ -103,6 +103,7 @@ func (s *Scenario) readTopLevel(t *table) {
 	t.restrictKeys(s.Learner == LearnerForecaster || s.MeasurementRoundCount == 0, `learner = "forecaster"`, "measurement_round_count")
 	s.Assignment = readValue(t, "assignment", newEnumType(AssignmentLearned, AssignmentFixed), AssignmentLearned)
 	s.HasResultPolls = readValue(t, "result_polls", booleanType, false)
+	s.StartsWithoutTask = readValue(t, "start_without_task", booleanType, false)
 	s.CommitteeRotationRounds = readValue(t, "committee_rotation_rounds", newIntegerType(1, math.MaxInt32), 0)
 
 	countType := newIntegerType(1, maxMeterCount)

@@ -25,6 +25,8 @@ type Scenario struct {
 	Deployment    Deployment
 	// HasResultPolls makes meters wait for the end of their round and present their receipts.
 	HasResultPolls bool
+	// StartsWithoutTask makes each meter fetch the task in its first round, as one that has never reached a server does.
+	StartsWithoutTask bool
 
 	// MeasurementRoundCount further rounds follow the RoundCount training rounds.
 	MeasurementRoundCount int
