@@ -27,6 +27,16 @@ func (a *arrivalTracker) observe(age time.Duration, count int) {
 	a.age, a.lastCount = age, count
 }
 
+// countUntil returns the number of arrivals from the first observation until age.
+func (a *arrivalTracker) countUntil(age time.Duration) int {
+	for _, sample := range slices.Backward(a.samples) {
+		if sample.age <= age {
+			return sample.count
+		}
+	}
+	return 0
+}
+
 // hasStalled reports whether the tracker has observed a whole period, with at most maxCount arrivals in it.
 func (a *arrivalTracker) hasStalled(period time.Duration, maxCount float64) bool {
 	for _, sample := range slices.Backward(a.samples) {

@@ -80,13 +80,5 @@ func (d *congestionDetector) recordHandshake(roundTripTime time.Duration) bool {
 // whose own transfers fill the queue.
 func (a *Admission) isCongested(conn net.Conn) bool {
 	d := a.congestion
-	if !d.recordHandshake(d.measureRoundTripTime(conn)) {
-		return false
-	}
-	if publisher := a.publisher.Load(); publisher != nil {
-		if directive, _ := publisher.GetDirective(); directive.Announcement.Phase == protocol.PhaseUpload {
-			return false
-		}
-	}
-	return !d.limiter.Allow()
+	return d.recordHandshake(d.measureRoundTripTime(conn)) && !a.isInPhase(protocol.PhaseUpload) && !d.limiter.Allow()
 }

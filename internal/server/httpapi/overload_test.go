@@ -63,6 +63,7 @@ func startTestServerOn(t testing.TB, socket net.Listener, maxConnectionCount int
 	s.availability, s.stopServing = context.WithCancel(t.Context())
 	s.route = NewRouter(mux).Require(s.admission.CheckRate).RequireAvailable(s)
 	s.Register(s.route)
+	s.admission.SetPublisher(s.DirectivePublisher)
 	s.publishPhase(protocol.PhaseCheckIn)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if s.handshakeCount.Add(1); state.DidResume {
