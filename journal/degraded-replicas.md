@@ -116,7 +116,7 @@ The worst rows above were then repeated at 78ef844b, once each, on a machine wit
 ## The dealers' shares stay in the log
 
 The 22 sets of shares are 200 MB, and replication moves 400 MB. In a profiled round on busy cores, receiving, writing and applying them took about 6 s of CPU time over the three replicas. The reference round on three servers takes 238 s of it.
-The shares travel during check-in, and everything from the roster to the certificate took 0.6 s of that round's 26.5 s. None of these options was built:
+The shares travel during check-in, and everything from the roster to the certificate took 0.6 s of that round's 26.5 s. None of these options was built then; [a later design](shares-outside-the-log.md) combines the first with a log entry for the late members:
 
 | Option | Estimated gain | Why not |
 |---|---|---|

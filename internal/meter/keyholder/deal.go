@@ -87,6 +87,7 @@ func (h *holder) sendDealerRequest(ctx context.Context, request client.Request) 
 	if request.Stream != nil { // the member polls meanwhile
 		connection = h.Client.NewSession(h.coordinator)
 		defer connection.Close()
+		h.selectReplica(connection) // the replicas get equal numbers of sets
 	}
 	if _, err := connection.Send(ctx, request); protocol.GetCode(err) != protocol.Conflict {
 		return err

@@ -19,7 +19,18 @@ func (h *holder) fetchMembers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return h.joinMembers(ctx, membership)
+	if err := h.joinMembers(ctx, membership); err != nil {
+		return err
+	}
+	h.selectReplica(h.connection)
+	return nil
+}
+
+// selectReplica makes the session try first the replica that copies this member's shares before the review.
+func (h *holder) selectReplica(session *client.Session) {
+	index := h.MemberIndex % len(h.coordinator)
+	session.SetAddresses(h.coordinator[index : index+1])
+	session.SetAddresses(h.coordinator)
 }
 
 // fetchCommittee binds this member to the committee, and to the members that it derives from it.

@@ -13,7 +13,7 @@ type command = machine.Command[*State]
 func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 	return machine.Definition[*State]{
 		NewState:      func() *State { return newState(authority) },
-		CopiesEntry:   copiesEntry,
+		CopiesEntry:   func(command) bool { return true },
 		IsJoinable:    isJoinable,
 		RunChange:     (*State).runChange,
 		RequireIntact: (*State).requireIntact,
@@ -44,6 +44,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(adoptVersion6Rules),
 			new(recordClockWithArrivals),
 			new(resumeMeasurement),
+			new(addShareSet), new(dropShareSets), new(logLateShares),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

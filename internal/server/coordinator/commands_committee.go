@@ -120,19 +120,23 @@ func (s *State) newDealerFault(dealerIndex int, kind control.FaultKind) control.
 
 // discardDeal drops the dealer's deal and the proposed key, if the complaint permits it.
 func (r *roundState) discardDeal(memberIndex, dealerIndex int, isProved bool) bool {
-	isDealer := func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex }
-	if !slices.ContainsFunc(r.dealings, isDealer) || !isProved && r.members[memberIndex].complaintCount == maxComplaintCount {
+	if r.findDealing(dealerIndex) == nil || !isProved && r.members[memberIndex].complaintCount == maxComplaintCount {
 		return false
 	}
 	if !isProved {
 		r.members[memberIndex].complaintCount++
 	}
+	r.removeDealing(dealerIndex)
+	return true
+}
+
+// removeDealing drops the dealer's deal for the rest of the round, together with the proposed key and its acceptances.
+func (r *roundState) removeDealing(dealerIndex int) {
 	r.members[dealerIndex].isDealDiscarded, r.key = true, nil
-	r.dealings = slices.DeleteFunc(slices.Clone(r.dealings), isDealer)
+	r.dealings = slices.DeleteFunc(slices.Clone(r.dealings), func(dealing protocol.Dealing) bool { return dealing.Deal.DealerIndex == dealerIndex })
 	for index := range r.members {
 		r.members[index].hasAccepted = false
 	}
-	return true
 }
 
 // signedByMember is a member's verified signature.

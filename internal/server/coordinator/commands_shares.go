@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 
 	"blindcohort/internal/crypto/lattice"
@@ -9,15 +8,14 @@ import (
 	"blindcohort/internal/protocol/wire"
 )
 
-// This file holds the commands that store the dealers' encrypted shares, which are nearly all of the
-// state: 12.6 MB per dealer. They arrive during check-in, and the deals that they belong to after it.
-// They stay in their log entries until [State.copyDealings], because the page faults of a copy would delay the key.
+// This file holds the commands that store the dealers' encrypted shares, 9.1 MB per dealer. They arrive during check-in,
+// and the deals that they belong to after it. Only earlier releases have logged whole sets; see [addShareSet].
 //
 // Logs of wire version 2 have no [fixMembers]. Their rounds keep every share until they end.
 
 const (
-	// spareDealerCount leaves room for members that have dropped out since check-in. Each costs the coordinator's
-	// leader 25 MB of replication, which competes with the check-ins.
+	// spareDealerCount leaves room for members that have dropped out since check-in. Each costs the servers
+	// 15 MB of traffic, which competes with the check-ins.
 	spareDealerCount   = 2
 	initialDealerCount = lattice.Threshold + spareDealerCount
 	// maxShareSetCount bounds the number of dealers whose shares are stored, with or without their deal.
@@ -73,11 +71,20 @@ func (a *addShares) Apply(s *State, payload []byte) error {
 	if err := wire.Unmarshal(payload, &shares); err != nil || len(shares) == 0 {
 		return protocol.Errorf(protocol.Malformed, "the payload has %d shares, with error %v", len(shares), err)
 	}
+	_, err := s.storeShares(a.fromMember, shares)
+	return err
+}
+
+// storeShares changes nothing if the sender's shares are present.
+func (s *State) storeShares(sender fromMember, shares protocol.Sealed) (isPresent bool, err error) {
+	if isPresent, err := s.checkShares(sender.Round, sender.MemberIndex); isPresent || err != nil {
+		return isPresent, err
+	}
 	r := &s.round
-	r.members[a.MemberIndex].shares = shares
+	r.members[sender.MemberIndex].shares = shares
 	r.isDealingPaused = r.isDealingPaused || r.countShareSets() == maxShareSetCount
 	r.progress++
-	return nil
+	return false, nil
 }
 
 // checkShares reports whether the member's shares are stored, or why they are not needed.
@@ -125,16 +132,28 @@ func (a *addDeal) Apply(s *State, _ []byte) error {
 type addDealing struct{ fromMember }
 
 func (a *addDealing) Apply(s *State, payload []byte) error {
-	index, isPresent, err := s.checkDealing(a.Round, a.MemberIndex)
-	if isPresent || err != nil {
+	if _, isPresent, err := s.checkDealing(a.Round, a.MemberIndex); isPresent || err != nil {
 		return err
 	}
 	var dealing protocol.Dealing
 	if err := wire.Unmarshal(payload, &dealing); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
-	s.round.insertDealing(index, a.MemberIndex, dealing)
-	return nil
+	_, err := s.storeDealing(a.fromMember, dealing)
+	return err
+}
+
+// storeDealing changes nothing if the sender's dealing is present.
+func (s *State) storeDealing(sender fromMember, dealing protocol.Dealing) (isPresent bool, err error) {
+	index, isPresent, err := s.checkDealing(sender.Round, sender.MemberIndex)
+	if !isPresent && err == nil {
+		s.round.insertDealing(index, sender.MemberIndex, dealing)
+	}
+	return isPresent, err
+}
+
+func (r *roundState) searchDealings(dealerIndex int) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(r.dealings, dealerIndex, func(d protocol.Dealing, target int) int { return d.Deal.DealerIndex - target })
 }
 
 // checkDealing returns the index of the member's dealing, or why it is not needed.
@@ -143,10 +162,10 @@ func (s *State) checkDealing(round protocol.RoundID, memberIndex int) (index int
 		return 0, false, err
 	}
 	r := &s.round
-	index, isPresent = slices.BinarySearchFunc(r.dealings, memberIndex, func(d protocol.Dealing, target int) int { return d.Deal.DealerIndex - target })
+	index, isPresent = r.searchDealings(memberIndex)
 	switch {
 	case r.members[memberIndex].isDealDiscarded:
-		err = protocol.Errorf(protocol.Conflict, "the deal of member %d was discarded after a complaint", memberIndex)
+		err = protocol.Errorf(protocol.Conflict, "the deal of member %d was discarded after a complaint, or the loss of its shares", memberIndex)
 	case !isPresent && len(r.dealings) == lattice.Threshold:
 		err = protocol.Errorf(protocol.Closed, "round %v has its %d deals", round, lattice.Threshold)
 	}
@@ -203,28 +222,6 @@ func (r *roundState) listShareSets() []bool {
 		hasShares[deal.DealerIndex] = true
 	}
 	return hasShares
-}
-
-// copiesEntry is false for the commands with a dealer's shares.
-func copiesEntry(kind command) bool {
-	switch kind.(type) {
-	case *addShares, *addDealing:
-		return false
-	}
-	return true
-}
-
-// copyDealings gives each remaining share a buffer of its own, so that one absent member does not keep all log entries in memory.
-func (s *State) copyDealings() {
-	dealings := slices.Clone(s.round.dealings)
-	for index := range dealings {
-		deal, shares := &dealings[index].Deal, slices.Clone(dealings[index].Shares)
-		for memberIndex, share := range shares {
-			shares[memberIndex] = bytes.Clone(share)
-		}
-		deal.Piece, deal.Commitment, dealings[index].Shares = bytes.Clone(deal.Piece), bytes.Clone(deal.Commitment), shares
-	}
-	s.round.dealings = dealings
 }
 
 // codeShares codes the fields that snapshot format version 3 has for this file.

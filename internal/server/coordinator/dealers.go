@@ -57,6 +57,7 @@ type dealerTimer struct {
 	maxOpenCount int // of requests, up to the number of dealers
 	startTime    time.Time
 	askCount     int
+	askTime      time.Time // of the last request for further dealers
 	members      memberTracker
 }
 
@@ -82,11 +83,16 @@ func (t *dealerTimer) askIfStalled(state *State, observed *observations) command
 		return nil
 	case silence >= memberSilenceTimeout: // the committee can be replaced only after all members were asked
 		return &askDealers{inRound{state.bundle.Version}, lattice.CommitteeSize}
-	case observed.now.Sub(t.startTime) < timeout<<t.askCount:
+	case observed.now.Sub(t.startTime) >= timeout<<t.askCount:
+		t.askCount++
+	case observed.members.hasQueuedShares || observed.now.Sub(t.askTime) < dealerStartTime:
 		return nil
+	default:
+		if missingCount = countSlowTransfers(observed.members.shareTransfers, lattice.Threshold-setCount); missingCount == 0 {
+			return nil
+		}
 	}
-	t.startTime = observed.now
-	t.askCount++
+	t.startTime, t.askTime = observed.now, observed.now
 	return &askDealers{inRound{state.bundle.Version}, min(r.dealerCount+dealersPerMissingDeal*missingCount+spareDealerCount, lattice.CommitteeSize)}
 }
 

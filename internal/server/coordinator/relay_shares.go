@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/congestion"
 	"blindcohort/internal/server/httpapi"
@@ -13,11 +12,7 @@ import (
 
 // This file relays the dealers' shares.
 
-const (
-	// maxDealProposalCount bounds the shares that one replica has in the log's queue, ahead of small commands.
-	maxDealProposalCount = 2
-	dealRetryInterval    = 500 * time.Millisecond
-)
+const dealRetryInterval = 500 * time.Millisecond
 
 func (s *Service) serveMembers(ctx context.Context, call *httpapi.Call) error {
 	round := call.GetRound()
@@ -41,14 +36,12 @@ func (s *Service) waitForMembers(ctx context.Context, round protocol.RoundID, ph
 }
 
 func (s *Service) storeShares(ctx context.Context, r *memberRequest) error {
-	check := func(state *State) (bool, error) { return state.checkShares(r.Round, r.MemberIndex) }
-	return s.storeTransfer(ctx, r, &addShares{r.fromMember}, check, func(ctx context.Context, prefix []byte) ([]byte, error) {
-		var shares protocol.Sealed
-		entry, err := r.readBody(ctx, prefix, r.membership.GetSharesSize(), emptyMessage, &shares)
-		if err != nil {
-			return nil, err
-		}
-		return entry, shares.CheckSizes(r.membership.GetDealShareSize)
+	if isPresent, err := r.state.checkShares(r.Round, r.MemberIndex); isPresent || err != nil {
+		return err
+	}
+	return s.storeTransfer(ctx, r, &addShareSet{fromMember: r.fromMember}, func(ctx context.Context) (shares protocol.Sealed, err error) {
+		err = r.readBody(ctx, r.membership.GetSharesSize(), emptyMessage, &shares)
+		return shares, err
 	})
 }
 
@@ -61,47 +54,37 @@ func (s *Service) storeDealing(ctx context.Context, r *memberRequest) error {
 	var dealing protocol.Dealing
 	if size < r.committeeContext.GetSharesSize() {
 		r.state = nil // a slow sender must not keep dropped shares in memory
-		if _, err := r.readDealing(ctx, nil, r.committeeContext.GetComplaintSize(), &dealing); err != nil {
+		if err := r.readDealing(ctx, r.committeeContext.GetComplaintSize(), &dealing); err != nil {
 			return err
 		}
 		return s.proposeChange(ctx, &addDeal{r.fromMember, dealing.Deal})
 	}
-	check := func(state *State) (bool, error) {
-		_, isPresent, err := state.checkDealing(r.Round, r.MemberIndex)
-		if err == nil && hasEarlyShares(&state.round.members[r.MemberIndex]) {
-			err = protocol.Errorf(protocol.Closed, "the shares of member %d are stored; expected only its deal", r.MemberIndex)
-		}
-		return isPresent, err
+	_, isPresent, err := r.state.checkDealing(r.Round, r.MemberIndex)
+	if err == nil && hasEarlyShares(&r.state.round.members[r.MemberIndex]) {
+		err = protocol.Errorf(protocol.Closed, "the shares of member %d are stored; expected only its deal", r.MemberIndex)
 	}
-	return s.storeTransfer(ctx, r, &addDealing{r.fromMember}, check, func(ctx context.Context, prefix []byte) ([]byte, error) {
-		entry, err := r.readDealing(ctx, prefix, r.committeeContext.GetDealingSize(), &dealing)
-		if err != nil {
-			return nil, err
-		}
-		return entry, dealing.Shares.CheckSizes(r.committeeContext.GetDealShareSize)
+	if isPresent || err != nil {
+		return err
+	}
+	return s.storeTransfer(ctx, r, &addShareSet{fromMember: r.fromMember, Deal: &dealing.Deal}, func(ctx context.Context) (protocol.Sealed, error) {
+		err := r.readDealing(ctx, r.committeeContext.GetDealingSize(), &dealing)
+		return dealing.Shares, err
 	})
 }
 
-// readDealing decodes a body of at most maxSize bytes, verifies its deal, and returns prefix followed by its encoding.
-func (r *memberRequest) readDealing(ctx context.Context, prefix []byte, maxSize int, dealing *protocol.Dealing) ([]byte, error) {
-	entry, err := r.readBody(ctx, prefix, maxSize, &dealing.Deal, &dealing.Shares)
-	if err != nil {
-		return nil, err
-	}
-	if dealing.Deal.DealerIndex != r.MemberIndex {
-		return nil, protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
-	}
-	return entry, r.committeeContext.VerifyDeal(&dealing.Deal)
-}
-
-// storeTransfer reads a body with a dealer's shares, and proposes it as the payload of command. check reports
-// whether a state has it, or why it is not needed. read appends the body to prefix, which gives the log entry without a copy.
-func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command command,
-	check func(*State) (isPresent bool, err error), read func(ctx context.Context, prefix []byte) ([]byte, error),
-) error {
-	if isPresent, err := check(r.state); isPresent || err != nil {
+// readDealing decodes a body of at most maxSize bytes, and verifies its deal.
+func (r *memberRequest) readDealing(ctx context.Context, maxSize int, dealing *protocol.Dealing) error {
+	if err := r.readBody(ctx, maxSize, &dealing.Deal, &dealing.Shares); err != nil {
 		return err
 	}
+	if dealing.Deal.DealerIndex != r.MemberIndex {
+		return protocol.Errorf(protocol.Unauthorized, "member %d sent the deal of member %d", r.MemberIndex, dealing.Deal.DealerIndex)
+	}
+	return r.committeeContext.VerifyDeal(&dealing.Deal)
+}
+
+// storeTransfer calls read for a body with a dealer's shares, and proposes command with their reference.
+func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command *addShareSet, read func(context.Context) (protocol.Sealed, error)) error {
 	r.state = nil // a slow sender must not keep dropped shares in memory
 	if !s.dealTransfers.TryAcquire(1) {
 		return protocol.Errorf(protocol.Overloaded, "%d deals are in transit", maxDealTransferCount)
@@ -116,28 +99,18 @@ func (s *Service) storeTransfer(ctx context.Context, r *memberRequest, command c
 		return err
 	}
 	r.call.InviteBody()
-	entry, err := read(readContext, s.machine.Encode(command))
+	r.transfers = &s.shareTransfers
+	shares, err := read(readContext)
 	if slot.Release(); err != nil {
+		return err
+	}
+	if err := shares.CheckSizes(r.membership.GetDealShareSize); err != nil {
 		return err
 	}
 	s.queuedSharesCount.Add(1)
 	defer s.queuedSharesCount.Add(-1)
-	// The log holds fewer pending deals than arrive at once. A refusal would make the dealer send its megabytes again.
-	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error {
-		if err := s.dealProposals.Acquire(ctx, 1); err != nil {
-			return protocol.Errorf(protocol.Unavailable, "the shares of member %d were not proposed: %v", r.MemberIndex, err)
-		}
-		defer s.dealProposals.Release(1)
-		for {
-			if isPresent, err := check(s.getState()); isPresent || err != nil {
-				return err
-			}
-			err := machine.ConvertLogError(s.getLog().Propose(ctx, entry))
-			if protocol.GetCode(err) != protocol.Overloaded || ctxtime.Sleep(ctx, dealRetryInterval) != nil {
-				return err
-			}
-		}
-	})
+	// A dealer that timed out would send its megabytes again.
+	return r.call.SignalDuring(protocol.QueueSignalInterval, func() error { return s.proposeShareSet(ctx, command, shares) })
 }
 
 // admitShares waits only briefly for the link, because any interim response would invite the body.
@@ -171,8 +144,17 @@ func (s *Service) sendDeals(ctx context.Context, r *memberRequest) error {
 		return protocol.Errorf(protocol.Closed, "the shares of member %d were dropped after it had accepted them", r.MemberIndex)
 	}
 	var inbox protocol.DealInbox
-	for _, dealing := range state.round.dealings {
-		inbox = append(inbox, protocol.Dealing{Deal: dealing.Deal, Shares: protocol.Sealed{dealing.Shares[r.MemberIndex]}})
+	err = r.call.SignalDuring(protocol.QueueSignalInterval, func() (err error) {
+		inbox, err = s.collectInbox(ctx, state, r.MemberIndex)
+		return err
+	})
+	if err != nil {
+		// After the review, a member that kept trying would withhold its confirmation and its endorsement.
+		code := protocol.Closed
+		if state.round.phase == protocol.PhaseReview {
+			code = protocol.Unavailable
+		}
+		return protocol.Errorf(code, "the replica cannot collect the shares of member %d: %v", r.MemberIndex, err)
 	}
 	return r.call.WriteMessageUntil(ctx, &inbox)
 }

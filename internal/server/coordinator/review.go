@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
 	"blindcohort/internal/protocol/wire"
@@ -39,6 +40,9 @@ func (p *planner) chooseReviewEnd(state *State, observed *observations) transiti
 	}
 	if observed.now.Before(p.reviewDeadline) {
 		return newWait("further key holders to accept the deals (%d of %d; %d suffice)", acceptedCount, reviewTarget, policy.Quorum)
+	}
+	if state.round.hasUnloggedShares() { // over 30 members would otherwise lose their shares with one replica
+		return newWait("the coordinator's replicas to log the shares of the %d other key holders", lattice.CommitteeSize-acceptedCount)
 	}
 	return transition{command: &endReview{inRound{state.bundle.Version}, state.round.hashCertificate()}}
 }

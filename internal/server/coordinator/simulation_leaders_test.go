@@ -102,6 +102,7 @@ func (s *simulation) newObservations(state *State, observer *leader) *observatio
 		now: l.now, roundAge: l.timeline.getRoundAge(l.now), phaseAge: l.timeline.getPhaseAge(l.now),
 		shards:           shardTotals{rosterCount: round.rosterCount, ticketCount: round.rosterCount, receiptCount: round.receiptCount},
 		members:          memberActivity{requestCount: counts.DealCount + counts.ReviewCount + counts.SignatureCount + counts.ConfirmationCount},
+		shareReports:     s.listShareReports(state),
 		hasComparedShard: observer.hasComparedShard,
 	}
 	if round.rosterCount == protocoltest.RosterSize {

@@ -40,6 +40,7 @@ type simulation struct {
 
 	members     [lattice.CommitteeSize]member
 	dealer      selectiveDealer
+	shares      shareMemory
 	leaders     leaders
 	taskVersion uint32 // of the authority's latest policy or revocation list
 }
@@ -48,7 +49,7 @@ func TestSimulation(t *testing.T) {
 	machinetest.RunSeeds(t, func(random machinetest.Random, coverage machinetest.Coverage) { runSchedule(random, coverage) },
 		"restores", "complaints", "reboots", "failed saves", "outages", "added shards", "task changes", "published", "abandoned", "refused",
 		"results under faults", "released slots", "replaced committees", "shard losses", "too few uploads", "new leaders", "early shares", "cheated members",
-		"confirmations without a share")
+		"confirmations without a share", "lost shares", "late shares")
 }
 
 func FuzzEntriesAndSnapshots(f *testing.F) {
@@ -110,6 +111,7 @@ func (s *simulation) step() {
 		s.stepDriver()
 	}
 	s.stepVerifier()
+	s.stepShares()
 	for range 3 {
 		s.stepMember(s.random.IntN(len(s.members)))
 	}

@@ -17,6 +17,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeVersion5(c)
 	c.Bool(&s.hasVersion6Rules)
 	s.round.clock.codeArrivals(c)
+	s.round.codeShareReferences(c)
 }
 
 // codeVersion5 codes the fields of snapshot format version 5, with which version 6 starts.

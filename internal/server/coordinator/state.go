@@ -129,6 +129,7 @@ type roundState struct {
 // memberState is what one key holder has sent.
 type memberState struct {
 	shares          protocol.Sealed // until its deal follows; coded by [roundState.codeShares]
+	shareReference  shareReference  // of the last shares that were stored; coded by [roundState.codeShareReferences]
 	isDealDiscarded bool
 	complaintCount  int
 	hasAccepted     bool // the deals of the proposed key

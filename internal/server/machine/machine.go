@@ -91,14 +91,6 @@ func (m *Machine[S]) Read(read func(S) error) error {
 	return read(m.state)
 }
 
-// Reallocate calls edit, which may move the state's values in memory and must not change them.
-func (m *Machine[S]) Reallocate(edit func(S)) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	edit(m.state)
-	m.onChange(m.state)
-}
-
 // Query returns the result of read, which must not modify the state.
 func Query[S wire.Message, R any](m *Machine[S], read func(S) R) R {
 	m.mutex.RLock()

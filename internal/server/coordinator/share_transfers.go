@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"blindcohort/internal/crypto/lattice"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+)
+
+// Uplinks differ by an order of magnitude, and the key waits for the twentieth dealer. The replicas therefore estimate
+// when each transfer of shares will end, and the planner asks further members in place of those that are far behind.
+
+const (
+	// transferChunkSize is the unit in which a transfer's progress is measured.
+	transferChunkSize = 64 << 10
+	// minMeasuredTime is the age from which a transfer has an estimate.
+	minMeasuredTime = 500 * time.Millisecond
+	// dealerStartTime allows for a further dealer's proof, and for the estimate of its transfer.
+	dealerStartTime = 1500 * time.Millisecond
+)
+
+// transferTable holds the open and the complete transfers of shares to this replica, in the latest round that had one.
+type transferTable struct {
+	mutex     sync.Mutex
+	round     protocol.RoundID
+	transfers [lattice.CommitteeSize]*shareTransfer // by dealer index
+}
+
+type shareTransfer struct {
+	startTime    time.Time
+	size         int
+	receivedSize atomic.Int64
+	duration     atomic.Int64 // zero until it is complete
+}
+
+// readTransfer fills body from the request, and records the progress.
+func (t *transferTable) readTransfer(ctx context.Context, r *memberRequest, body []byte) error {
+	transfer := &shareTransfer{startTime: time.Now(), size: len(body)}
+	t.setTransfer(r.fromMember, transfer)
+	for chunk := range slices.Chunk(body, transferChunkSize) {
+		if _, err := r.call.ReadBody(ctx, chunk); err != nil {
+			t.setTransfer(r.fromMember, nil)
+			return err
+		}
+		transfer.receivedSize.Add(int64(len(chunk)))
+	}
+	transfer.duration.Store(int64(max(time.Since(transfer.startTime), 1)))
+	return nil
+}
+
+func (t *transferTable) setTransfer(sender fromMember, transfer *shareTransfer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if sender.Round > t.round {
+		t.round, t.transfers = sender.Round, [lattice.CommitteeSize]*shareTransfer{}
+	}
+	if sender.Round == t.round {
+		t.transfers[sender.MemberIndex] = transfer
+	}
+}
+
+// estimateTransfers returns [control.ReplicaStatus.ShareTransfers].
+func (t *transferTable) estimateTransfers(cursor protocol.Cursor) (estimates []control.TransferEstimate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if cursor.Round != t.round || cursor.Phase > protocol.PhaseDeal {
+		return nil
+	}
+	for _, transfer := range &t.transfers {
+		if transfer == nil {
+			continue
+		}
+		if duration, age := transfer.duration.Load(), time.Since(transfer.startTime); duration > 0 {
+			estimates = append(estimates, control.TransferEstimate{Duration: time.Duration(duration)})
+		} else if age >= minMeasuredTime {
+			total := time.Duration(float64(age) * float64(transfer.size) / float64(transfer.receivedSize.Load()+transferChunkSize))
+			estimates = append(estimates, control.TransferEstimate{Duration: total, Remainder: max(total-age, 1)})
+		}
+	}
+	return estimates
+}
+
+// countSlowTransfers returns how many of missingCount sets would arrive sooner from a further dealer that is as fast as the
+// first quartile of the known ones. That is none if they share one bottleneck, or have equal links.
+func countSlowTransfers(estimates []control.TransferEstimate, missingCount int) int {
+	if len(estimates) == 0 {
+		return 0
+	}
+	var durations []time.Duration
+	for _, estimate := range estimates {
+		durations = append(durations, estimate.Duration)
+	}
+	slices.Sort(durations)
+	limit, slowCount := durations[len(durations)/4]+dealerStartTime, 0
+	for _, estimate := range estimates {
+		if estimate.Remainder > limit {
+			slowCount++
+		} else if estimate.Remainder > 0 {
+			missingCount--
+		}
+	}
+	return max(min(slowCount, missingCount), 0)
+}
