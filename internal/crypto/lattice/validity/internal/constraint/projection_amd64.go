@@ -29,12 +29,12 @@ func addDigitsAVX512(sums *[8][digitCount][2 * SelectorSize]int32, values []uint
 
 // sumWeightsPrefix sets as many of weights as fill whole vectors, and returns their number.
 func (s *weightSource) sumWeightsPrefix(weights []uint64, selectors []byte) int {
-	length := len(weights) &^ 7
+	length := len(weights) &^ 15
 	switch {
 	case !hasAVX2 || length == 0:
 		return 0
 	case hasAVX512:
-		sumNibbleWeightsAVX512(weights[:length], selectors[:SelectorSize*length], &s.nibbleWeights, field.Modulus)
+		sumGroupWeightsAVX512(weights[:length], selectors[:SelectorSize*length], &s.groupWeights, field.Modulus)
 	default:
 		sumByteWeightsAVX2(weights[:length], selectors[:SelectorSize*length], &s.byteWeights, field.Modulus)
 	}
@@ -42,7 +42,7 @@ func (s *weightSource) sumWeightsPrefix(weights []uint64, selectors []byte) int 
 }
 
 //go:noescape
-func sumNibbleWeightsAVX512(weights []uint64, selectors []byte, table *[2 * SelectorSize][16]uint64, modulus uint64)
+func sumGroupWeightsAVX512(weights []uint64, selectors []byte, table *groupTable, modulus uint64)
 
 //go:noescape
 func sumByteWeightsAVX2(weights []uint64, selectors []byte, table *selectorTable[uint64], modulus uint64)
