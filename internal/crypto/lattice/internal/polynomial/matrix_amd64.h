@@ -69,3 +69,42 @@
 	ADDQ $size, SI; \
 	ADDQ $size, DI; \
 	SUBQ $size, CX
+
+// UNIT_INVERSE_LAYERS is INVERSE_LAYERS for twiddles of which W1, W2 and W4 are one. unit is the butterfly without a
+// multiplication, and last is the same for the outer layer.
+#define UNIT_INVERSE_LAYERS(butterfly, unit, last, x0, x1, x2, x3, x4, x5, x6, x7) \
+	butterfly(x4, x5, W6, Q6); \
+	butterfly(x6, x7, W7, Q7); \
+	butterfly(x2, x3, W5, Q5); \
+	unit(x0, x1);              \
+	butterfly(x4, x6, W3, Q3); \
+	butterfly(x5, x7, W3, Q3); \
+	unit(x0, x2);              \
+	unit(x1, x3);              \
+	last(x0, x4);              \
+	last(x1, x5);              \
+	last(x2, x6);              \
+	last(x3, x7)
+
+// VISIT_VECTORS applies a macro to the address of each of 8 consecutive vectors of 64 bytes at DI, and to its register.
+#define VISIT_VECTORS(visit, x0, x1, x2, x3, x4, x5, x6, x7) \
+	visit((DI), x0);    \
+	visit(64(DI), x1);  \
+	visit(128(DI), x2); \
+	visit(192(DI), x3); \
+	visit(256(DI), x4); \
+	visit(320(DI), x5); \
+	visit(384(DI), x6); \
+	visit(448(DI), x7)
+
+// START_COLUMNS takes the rows' stride in R8, and converts it to bytes. It sets R9 to three times that.
+#define START_COLUMNS \
+	SHLQ $3, R8; \
+	LEAQ (R8)(R8*2), R9
+
+// NEXT_COLUMNS advances the input, the output and the scales in BX by 8 columns, and sets the zero flag after CX of them.
+#define NEXT_COLUMNS \
+	ADDQ $64, SI;                   \
+	ADDQ $512, DI;                  \
+	ADDQ $(8*Multiplier__size), BX; \
+	SUBQ $8, CX

@@ -138,30 +138,64 @@ func TestSumProductsMatchesBigIntegers(t *testing.T) {
 	}
 }
 
-func TestSumProductBlockMatchesSumProducts(t *testing.T) {
+func TestTransformColumnsMatchesDefinition(t *testing.T) {
 	random := rand.New(rand.NewPCG(8, 8))
-	for _, length := range []int{0, 2, 8, 14, 16, 512, MaxProductCount} {
-		for _, bound := range []uint64{2, 1 << 26, 1 << 27, 1 << 50} {
-			left, right := generatePolynomial(random, BlockLeftCount*length, bound), generatePolynomial(random, BlockRightCount*length, bound)
-			for index := range length {
-				left[index], right[index] = bound-1, bound-1
+	for trial := range 400 {
+		modulus, columnCount := matrixModuli[trial%2], Radix*(trial%5)
+		stride := columnCount + trial%3
+		input, output := generatePolynomial(random, VectorLength*stride, modulus), generatePolynomial(random, columnCount*VectorLength, modulus)
+		for index := range input[:min(trial, len(input))] {
+			input[index] = []uint64{0, 1, modulus - 1, modulus - 1}[random.IntN(4)]
+		}
+		scales, twiddles := generateMultipliers(random, columnCount, modulus), generateMultipliers(random, Radix, modulus)
+		for _, node := range []int{1, 2, 4} {
+			twiddles[node] = NewMultiplier(1, modulus)
+		}
+		expected := make([]uint64, len(output))
+		for index := range expected {
+			expected[index] = multiplyResidues(input[index%VectorLength*stride+index/VectorLength], scales[index/VectorLength].value, modulus)
+		}
+		for block := range slices.Chunk(expected, Radix*VectorLength) {
+			runLayersByDefinition(block, twiddles, 1, modulus, true)
+		}
+		TransformColumns(output, input, stride, scales, twiddles, modulus)
+		for index, actual := range output {
+			if actual >= 4*modulus || actual%modulus != expected[index] {
+				t.Fatalf("trial %d: element %d is %d, expected %d plus at most 3 times %d", trial, index, actual, expected[index], modulus)
 			}
-			var sums ProductBlock
-			SumProductBlock(&sums, left, right, length)
-			for index := range BlockLeftCount * BlockRightCount {
-				leftIndex, rightIndex := index/BlockRightCount, index%BlockRightCount
-				high, low := sums.GetSum(leftIndex, rightIndex)
-				leftVector, rightVector := left[leftIndex*length:][:length], right[rightIndex*length:][:length]
-				var expectedHigh, expectedLow uint64
-				for _, pair := range [][2][]uint64{{leftVector, rightVector}, {leftVector[:length/2], leftVector[length/2:]}, {rightVector[:length/2], rightVector[length/2:]}} {
-					termHigh, termLow := SumProducts(pair[0], pair[1])
-					var carry uint64
-					expectedLow, carry = bits.Add64(expectedLow, termLow, 0)
-					expectedHigh += termHigh + carry
+		}
+	}
+}
+
+func TestCombineVectorsMatchesDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	for trial := range 8 * MaxCombinedCount {
+		modulus, count, stride := matrixModuli[trial%2], 1+trial/8, VectorLength+trial%3
+		weights := []Weights{{CombinationStride: count, VectorStride: 1}, {CombinationStride: 1, VectorStride: 5}, {VectorStride: 1}}[trial%3]
+		weights.Elements = generatePolynomial(random, 5*count, modulus)
+		vectors := generatePolynomial(random, count*stride, 4*modulus)
+		switch trial / 2 % 4 {
+		case 0:
+			vectors, weights.Elements = slices.Repeat([]uint64{4*modulus - 1}, len(vectors)), slices.Repeat([]uint64{modulus - 1}, 5*count)
+		case 1:
+			clear(vectors)
+		}
+		var digits CombinationDigits
+		CombineVectors(&digits, vectors, stride, count, weights, modulus)
+		for index := range combinationLength {
+			var actual, expected uint64
+			for term := range count {
+				weight := weights.Elements[index/VectorLength*weights.CombinationStride+term*weights.VectorStride]
+				expected = (expected + multiplyResidues(vectors[term*stride+index%VectorLength], weight, modulus)) % modulus
+			}
+			for position := 2*combinationLength + index; position >= 0; position -= combinationLength {
+				if digits[position]>>DigitBits != 0 {
+					t.Fatalf("trial %d: digit %d is %#x, expected %d bits", trial, position, digits[position], DigitBits)
 				}
-				if high != expectedHigh || low != expectedLow {
-					t.Errorf("length %d, bound %d: sum %d is %#x:%#x, expected %#x:%#x", length, bound, index, high, low, expectedHigh, expectedLow)
-				}
+				actual = (multiplyResidues(actual, 1<<DigitBits, modulus) + digits[position]) % modulus
+			}
+			if actual != expected {
+				t.Fatalf("trial %d: element %d is %d, expected %d", trial, index, actual, expected)
 			}
 		}
 	}

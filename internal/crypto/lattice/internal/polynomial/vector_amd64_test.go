@@ -28,7 +28,8 @@ func TestMatrixKernelsOfEveryInstructionSet(t *testing.T) {
 		t.Run("reduction", TestReduceVectorMatchesDefinition)
 		t.Run("rows", TestAddRowsMatchesDefinition)
 		t.Run("transposition", TestTransposeColumnsWritesOnlyItsElements)
-		t.Run("blocks", TestSumProductBlockMatchesSumProducts)
+		t.Run("columns", TestTransformColumnsMatchesDefinition)
+		t.Run("combinations", TestCombineVectorsMatchesDefinition)
 		t.Run("products", TestSumProductsMatchesBigIntegers)
 	}
 }

@@ -91,19 +91,14 @@ func TestInnerProductDoesNotOverflow(t *testing.T) {
 	}
 }
 
-func TestInnerProductsMatchSingleOnes(t *testing.T) {
-	for _, c := range []struct{ leftCount, rightCount, length int }{{1, 1, 2}, {2, 4, 16}, {17, 3, 32}, {35, 9, 14}, {32, 8, 512}, {97, 33, 512}} {
-		left, right := sampleValues(c.leftCount*c.length, Modulus), sampleValues(c.rightCount*c.length, Modulus)
-		for index := range c.length {
-			left[index], right[index] = Modulus-1, Modulus-1
-		}
-		products := slices.Collect(slices.Chunk(sampleValues(c.rightCount*c.leftCount, Modulus), c.leftCount))
-		ComputeInnerProducts(products, left, right, c.length)
-		for rightIndex, output := range products {
-			for leftIndex, actual := range output {
-				if expected := ComputeInnerProduct(left[leftIndex*c.length:][:c.length], right[rightIndex*c.length:]); actual != expected {
-					t.Fatalf("%+v: the product of left vector %d and right vector %d is %d, expected %d", c, leftIndex, rightIndex, actual, expected)
-				}
+func TestInvertVectorGivesInverses(t *testing.T) {
+	for _, length := range []int{8, 16, 512} {
+		elements, inverses := sampleValues(length, Modulus-1), make([]uint64, length)
+		AddConstant(elements, 1)
+		InvertVector(inverses, elements)
+		for index, element := range elements {
+			if product := Multiply(element, inverses[index]); product != 1 {
+				t.Fatalf("element %d of %d times its inverse is %d", index, length, product)
 			}
 		}
 	}

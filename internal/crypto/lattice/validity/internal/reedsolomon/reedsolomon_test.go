@@ -81,19 +81,26 @@ func TestRowsAreTheValuesOnH(t *testing.T) {
 }
 
 func TestEvaluateRowsMatchesInterpolation(t *testing.T) {
-	entries, matrix := sampleElements(laneCount*RowLength), make([]uint64, RowLength*laneCount)
-	TransposeRows(matrix, entries, laneCount)
-	InterpolateOnH(matrix)
-	var columns [OpeningCount]int
-	var values [OpeningCount][]uint64
-	for coset := range columns {
-		columns[coset], values[coset] = rand.IntN(ColumnCount), sampleElements(laneCount)
-	}
-	columns[0], columns[CosetCount-1] = 0, ColumnCount-1
-	EvaluateRows(&values, entries, &columns, (*[OpeningCount * RowLength]uint64)(sampleElements(OpeningCount*RowLength)))
-	for coset, column := range columns {
-		if expected := evaluateLanes(matrix, GetColumnPoint(column)); !slices.Equal(values[coset], expected) {
-			t.Errorf("the values at column %d are %d, expected %d", column, values[coset], expected)
+	evaluator := new(RowEvaluator)
+	for rowCount := laneCount / 2; rowCount <= laneCount; rowCount++ {
+		entries, matrix := sampleElements(rowCount*RowLength), make([]uint64, RowLength*laneCount)
+		TransposeRows(matrix, entries, laneCount)
+		InterpolateOnH(matrix)
+		var columns [OpeningCount]int
+		var values [OpeningCount][]uint64
+		for index := range columns {
+			columns[index], values[index] = rand.IntN(ColumnCount), sampleElements(rowCount)
+		}
+		columns[0], columns[CosetCount-1] = 0, ColumnCount-1
+		columns[StratumCount] = columns[rowCount] ^ rowCount%2 // a repeated column, or the negative of another's point
+		evaluator.EvaluateRows(&values, entries, &columns)
+		for index, column := range columns {
+			if expected := evaluateLanes(matrix, GetColumnPoint(column))[:rowCount]; !slices.Equal(values[index], expected) {
+				t.Errorf("the values at column %d are %d, expected %d", column, values[index], expected)
+			}
+		}
+		if evaluator.tile != (rowTile{}) {
+			t.Error("the evaluator retains values that depend on the rows")
 		}
 	}
 }
