@@ -47,6 +47,11 @@ func (m *Multiplier) multiply(factor, modulus uint64) uint64 {
 	return factor*m.value - quotient*modulus
 }
 
+// Multiply maps any factor to its product with m, in [0, modulus).
+func (m *Multiplier) Multiply(factor, modulus uint64) uint64 {
+	return Reduce(int64(m.multiply(factor, modulus)-modulus), modulus)
+}
+
 // reduceFully maps any value to [0, modulus). reciprocal is floor(2^64 / modulus).
 func reduceFully(value, modulus, reciprocal uint64) uint64 {
 	quotient, _ := bits.Mul64(value, reciprocal)

@@ -47,8 +47,9 @@ func (w *Workspace) combine(linear []uint64, first Challenge, candidates Candida
 	}
 
 	setAlpha := func(rows Span, weight uint64) {
+		alpha := field.NewMultiplier(weight)
 		for row := rows.Start / rowLength; row < (rows.Start+rows.Length)/rowLength; row++ {
-			w.Alpha[row] = weight
+			w.Alpha[row] = alpha
 		}
 	}
 	addBitValues := func(r RangeBits, weight uint64) {
@@ -80,8 +81,8 @@ func (weights *Weights) ComputeG(combination int, column []uint64) uint64 {
 
 // MultiplyByAlpha sets products[i] to alpha_i times column[i], a value or a coefficient of P_i.
 func (w *Workspace) MultiplyByAlpha(products, column []uint64) {
-	for row, alpha := range w.Alpha {
-		products[row] = field.Multiply(alpha, column[row])
+	for row := range w.Alpha {
+		products[row] = field.MultiplyBy(&w.Alpha[row], column[row])
 	}
 }
 
@@ -89,8 +90,8 @@ func (w *Workspace) MultiplyByAlpha(products, column []uint64) {
 // It overwrites linearValues.
 func (w *Workspace) ComputeF(column, linearValues []uint64) uint64 {
 	value := column[len(w.Alpha)+CombinationCount]
-	for row, alpha := range w.Alpha {
-		linearValues[row] += field.Multiply(alpha, column[row])
+	for row := range w.Alpha {
+		linearValues[row] += field.MultiplyBy(&w.Alpha[row], column[row])
 	}
 	return field.Add(value, field.ComputeInnerProduct(column[:len(w.Alpha)], linearValues))
 }

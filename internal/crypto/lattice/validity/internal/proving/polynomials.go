@@ -19,7 +19,7 @@ func (a *Attempt) ComputePolynomials(firstSeed [32]byte, candidates constraint.C
 	w.Combine(linear, a.NewChallenge(firstSeed), candidates, weights)
 	for row, alpha := range w.Alpha {
 		values := linear[row*reedsolomon.RowLength:][:reedsolomon.RowLength]
-		field.MultiplyAdd(values, values, entries[row*reedsolomon.RowLength:], field.NewMultiplier(alpha))
+		field.MultiplyAdd(values, values, entries[row*reedsolomon.RowLength:], alpha)
 	}
 	reedsolomon.TransposeRows(rows, entries, s.LaneCount)
 	factors := scratch // rows holds all P_i, and factors all M_i

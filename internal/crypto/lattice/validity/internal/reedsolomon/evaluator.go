@@ -103,19 +103,19 @@ func (e *RowEvaluator) EvaluateRows(values *[OpeningCount][]uint64, entries []ui
 
 // prepareColumns sets e.quotients and e.scales. No column is in H, so no D(1/h) is zero.
 func (e *RowEvaluator) prepareColumns(columns *[OpeningCount]int) {
-	var points [OpeningCount]uint64
+	var points [OpeningCount]field.Multiplier
 	d := [OpeningCount + 1]uint64{1}
 	for k, column := range columns {
-		points[k] = GetColumnPoint(column)
+		points[k] = field.NewMultiplier(GetColumnPoint(column))
 		for n := k + 1; n > 0; n-- {
-			d[n] = field.Subtract(field.Multiply(points[k], d[n-1]), d[n])
+			d[n] = field.Subtract(field.MultiplyBy(&points[k], d[n-1]), d[n])
 		}
 		d[0] = field.Subtract(0, d[0])
 	}
 	var coefficients [OpeningCount]uint64 // n of each D_k
 	for n := range OpeningCount {
-		for k, point := range points {
-			coefficients[k] = field.Subtract(field.Multiply(point, coefficients[k]), d[n])
+		for k := range points {
+			coefficients[k] = field.Subtract(field.MultiplyBy(&points[k], coefficients[k]), d[n])
 			e.quotients[k*paddedCount+getMomentIndex(n)] = coefficients[k]
 		}
 	}
