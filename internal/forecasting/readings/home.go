@@ -61,6 +61,10 @@ type Home struct {
 	FirstReliableIndex int
 	// InferredIntervals holds, for each hour of Hourly, the minutes of its longest row whose length is not stated, or 0.
 	InferredIntervals []uint8
+	// Occurrences has the first and the last hour with a value, and both occurrences of each hour that a clock change repeats.
+	Occurrences []Occurrence
+	// FirstElapsedHour is that of the first row, counted from 1970 in UTC.
+	FirstElapsedHour int32
 	// SparseHours has the hours of the rows if there is a sparse register, and is otherwise nil. An absent row then counts as no
 	// change, so Hourly depends on [Tail.OmittedHours].
 	SparseHours ChannelHours
@@ -151,7 +155,7 @@ func (f *File) newHome() *Home {
 		Hourly: hourly, End: f.summary.End, Warnings: f.warnings, Incomplete: f.incomplete, DateOrder: f.dateOrder, Tail: f.tail,
 		VoidIndexes: listVoidIndexes(hourly, f.coveredRowHours), FaultyIndexes: listVoidIndexes(hourly, f.faultyHours),
 		FirstCoveredIndex: int(f.firstCoveredHour) - firstHour, FirstReliableIndex: int(f.firstReliableHour) - firstHour,
-		InferredIntervals: f.inferredIntervals, SparseHours: f.sparseHours,
+		InferredIntervals: f.inferredIntervals, Occurrences: f.occurrences, FirstElapsedHour: f.firstElapsedHour, SparseHours: f.sparseHours,
 	}
 	for _, hour := range f.rowHours {
 		index := int(hour) - firstHour

@@ -40,7 +40,9 @@ type File struct {
 	rowHours, coveredRowHours, faultyHours []int32
 	lateLines                              map[int32]uint32
 	firstCoveredHour, firstReliableHour    int32
+	firstElapsedHour                       int32
 	inferredIntervals                      []uint8
+	occurrences                            []Occurrence
 	sparseHours                            ChannelHours
 	tail                                   Tail
 }

@@ -52,6 +52,7 @@ func (c *collector) buildFile() (*File, error) {
 			file.rowHours, file.lateLines, file.sparseHours = m.rowHours, m.lateLines, m.sparseHours
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
 			file.coveredRowHours = file.rowHours[uncoveredCount:]
+			file.firstElapsedHour = m.findFirstSample().minute / 60
 			file.tail.Rows = c.joinTail(m)
 		}
 		if err := addSegments(m); err != nil {
@@ -62,7 +63,7 @@ func (c *collector) buildFile() (*File, error) {
 			c.reportConstantHours(m)
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
 			if c.isGrowing {
-				file.inferredIntervals = c.listInferredIntervals(m, &file.homes[0])
+				file.inferredIntervals, file.occurrences = c.listInferredIntervals(m, &file.homes[0]), c.grid.listOccurrences()
 			}
 		}
 		if c.isGrowing {
@@ -116,6 +117,7 @@ func (c *collector) applyStages(ch *channel, stages ...func(*channel) error) err
 func (c *collector) resolveLocalTimes(ch *channel) (err error) {
 	if c.timeBase == csvfile.BaseWallClock {
 		ch.samples, err = c.convertToUTC(ch.samples)
+		c.resolveLeadingPass(ch)
 	}
 	return err
 }

@@ -155,6 +155,13 @@ func (c *collector) checkTimeBase(base csvfile.TimeBase) error {
 	return nil
 }
 
+// HasTimestamp reports whether row has a timestamp in the time columns that the line header names.
+func HasTimestamp(header, row []byte, options *Options) bool {
+	c := newCollector(settings{Options: *options, checkCanceled: context.Background().Err})
+	err := c.checkTimestamps(bytes.NewReader(slices.Concat(header, row)), 0)
+	return !errors.Is(err, errNoTimestamp) && !errors.Is(err, csvfile.ErrNoHeader)
+}
+
 // IsTimeHeader reports whether line names the time columns of a CSV table. Like [CheckSettings], it interprets no other column.
 func IsTimeHeader(line []byte, options *Options) bool {
 	text, err := csvfile.OpenText(bytes.NewReader(line), csvfile.TextOptions{MaxSize: maxFileSize, Encoding: options.Encoding})

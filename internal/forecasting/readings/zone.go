@@ -56,7 +56,7 @@ func (z *zoneCache) findInstants(wallMinute int32) (earliest, latest int32, exis
 // convertToUTC converts a channel's wall-clock samples. Of two samples with the same time in a
 // repeated hour, the first in the file's chronological direction is the earlier instant.
 func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
-	if isDescending(samples) {
+	if c.zone.isClockDescending(samples) {
 		slices.Reverse(samples)
 	}
 	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.

@@ -25,6 +25,7 @@ func loadStreamFiles(t *testing.T, directory string) (contents []string) {
 func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 	const first, title = testHeader + row1, "Time zone: UTC\n"
 	const wideHeader, wideRow, dateRow = "meter," + testHeader, "m7," + row2, "2026-01-01,01:00,2\n"
+	otherHeader, otherRow := "time,wh,voltage\n", row2[:21]+"2000,230\n"
 	for name, c := range map[string]struct {
 		input    string
 		expected []string // nil for the whole input
@@ -46,6 +47,15 @@ func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 		"new first column, kWh":        {first + "meter,timestamp,kWh\n" + wideRow, []string{first, "meter,timestamp,kWh\n" + wideRow}},
 		"torn meter ID, other unit":    {wideHeader + wideRow + "m7,meter,timestamp,kw\n" + wideRow, []string{wideHeader + wideRow, "meter,timestamp,kw\n" + wideRow}},
 		"torn meter ID":                {input: wideHeader + wideRow + "m7," + wideHeader + wideRow},
+		"torn, wider":                  {first + row2[:21] + otherHeader + otherRow, []string{first, otherHeader + otherRow}},
+		"torn word, wider":             {first + row2[:21] + "unav" + otherHeader + otherRow, []string{first, otherHeader + otherRow}},
+		"torn, wider, digit":           {first + row2[:22] + "time,wh,l1\n" + otherRow, []string{first, "time,wh,l1\n" + otherRow}},
+		"torn, new first column":       {first + row2[:21] + "id,time,wh\n" + wideRow, []string{first, "time,wh\n", "id,time,wh\n" + wideRow}},
+		"torn, narrower":               {wideHeader + wideRow + wideRow[:24] + "time,wh\n" + row2, []string{wideHeader + wideRow, "time,wh\n" + row2}},
+		"torn meter ID, narrower":      {wideHeader + wideRow + "m7,time,wh\n" + row2, []string{wideHeader + wideRow, "m7,time,wh\n", "time,wh\n" + row2}},
+		"torn, wider, no row":          {input: first + row2[:21] + otherHeader},
+		"rows without the last cell":   {input: "start,end,kwh,status\n" + row1[:21] + row2 + "start,end,kwh,status\n" + row1[:21] + row2},
+		"rows of different widths":     {input: "timestamp,kwh,status\n" + row1[:21] + "1,time\n" + row2 + otherRow + row2},
 		"same header with a digit":     {input: "p1meter," + testHeader + wideRow + "p1meter," + testHeader + wideRow},
 		"same header":                  {input: first + testHeader + row2},
 		"damaged header":               {input: first + "timest" + testHeader + "timestamp,k\n" + row2},
@@ -75,10 +85,4 @@ func TestReplacementContinuesUnderAShorterHeader(t *testing.T) {
 		requireNoError(t, New(directory).CopyStream(t.Context(), stream))
 	}
 	expectContent(t, directory, "time,wh\n"+row1+row2)
-}
-
-func TestKnownIssueWiderHeaderAfterATornRowIsMissed(t *testing.T) {
-	directory, input := t.TempDir(), testHeader+row1+row2[:21]+"time,wh,voltage\n"+row2[:21]+"2000,230\n"
-	requireNoError(t, copyStream(t.Context(), directory, strings.NewReader(input)))
-	expectContent(t, directory, input)
 }

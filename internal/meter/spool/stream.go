@@ -81,13 +81,49 @@ func (h *header) getColumns() (columns, firstCell []byte) {
 	return columns, columns[:bytes.IndexAny(columns, ",;\t|\n")+1]
 }
 
-// isExtendedBy reports whether names has more cells than the header, and row as many as names. Without row, further cells at the
-// start of names could be those of a torn row.
-func (h *header) isExtendedBy(names, row []byte) bool {
+// findResizedHeader returns the end of line that is the header of the next row, if row has another number of cells than the current
+// header, and otherwise nil. Only row shows how many cells at the start of line are those of a torn row.
+func (h *header) findResizedHeader(line, row []byte) []byte {
 	columns, firstCell := h.getColumns()
 	separator := firstCell[len(firstCell)-1:]
-	count := bytes.Count(names, separator)
-	return count > bytes.Count(columns, separator) && count == bytes.Count(row, separator) && timePattern.Match(row)
+	count, headerCount := bytes.Count(row, separator), bytes.Count(columns, separator)
+	if count == headerCount || count > bytes.Count(line, separator) || !timePattern.Match(row) {
+		return nil
+	}
+	cells := bytes.SplitAfter(line, separator)
+	if cells = cells[len(cells)-count-1:]; timePattern.Match(bytes.Join(cells[1:], nil)) || !bytes.ContainsFunc(cells[0], unicode.IsLetter) {
+		return nil
+	}
+	if count < headerCount && bytes.HasSuffix(line, columns) && readings.HasTimestamp(columns, row, h.options) { // Rows may omit their last cells.
+		return nil
+	}
+	return h.trimTornCell(cells, func(names []byte) bool { return readings.HasTimestamp(names, row, h.options) })
+}
+
+// mayEndWithHeader reports whether line has too many cells for a row, and may be a torn row with a header behind it.
+func (h *header) mayEndWithHeader(line []byte) bool {
+	columns, firstCell := h.getColumns()
+	separator := firstCell[len(firstCell)-1:]
+	if bytes.Count(line, separator) <= bytes.Count(columns, separator) || !rowPattern.Match(line) {
+		return false
+	}
+	cells := bytes.SplitAfter(line, separator)
+	for index := len(cells) - 2; index >= 0 && !rowPattern.Match(cells[index+1]) && bytes.ContainsFunc(cells[index+1], unicode.IsLetter); index-- {
+		if h.trimTornCell(slices.Clone(cells[index:]), func([]byte) bool { return true }) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// trimTornCell removes bytes from the start of cells[0], which may be the end of a torn row, until cells are a header that isValid accepts.
+func (h *header) trimTornCell(cells [][]byte, isValid func(names []byte) bool) []byte {
+	for ; len(cells[0]) > 1; cells[0] = cells[0][1:] {
+		if names := bytes.Join(cells, nil); !rowPattern.Match(cells[0]) && !timePattern.Match(names) && readings.IsTimeHeader(names, h.options) && isValid(names) {
+			return names
+		}
+	}
+	return nil
 }
 
 // trimTornRow returns the end of line that may be a header, or nil. That starts with the name of the first column, or directly
@@ -111,12 +147,7 @@ func (h *header) trimTornRow(line []byte) []byte {
 	if cells = cells[len(cells)-cellCount:]; !rowPattern.Match(line) && !bytes.Equal(cells[0], firstCell) {
 		return nil
 	}
-	for ; len(cells[0]) > 1; cells[0] = cells[0][1:] {
-		if rest := bytes.Join(cells, nil); readings.IsTimeHeader(rest, h.options) {
-			return rest
-		}
-	}
-	return nil
+	return h.trimTornCell(cells, func([]byte) bool { return true })
 }
 
 // checkLines fails if the lines so far cannot start a stream. isEnd means that no other follows.
@@ -196,23 +227,24 @@ type streamReader struct {
 	position byte
 	// titles holds the lines since the last one with a digit at the start of a cell. They belong to a header that follows.
 	titles [][]byte
-	// candidate is the previous line if that is a later header as a whole, and otherwise nil.
-	candidate []byte
+	// previousLine is the last line that was not empty. If isPreviousPending, the next one decides whether it is a row.
+	previousLine      []byte
+	isPreviousPending bool
 }
 
-// applyWiderHeader calls sendRows and replaces the header if line shows that the line before it is a header with further columns.
-func (r *streamReader) applyWiderHeader(line []byte, sendRows func()) {
-	if len(bytes.TrimSpace(line)) == 0 {
+// resolvePreviousLine replaces the header if line shows that the line before it ends with a header of another width. Otherwise it
+// passes that line to addRow if it is pending.
+func (r *streamReader) resolvePreviousLine(line []byte, isEnd bool, addRow func([]byte), sendRows func()) {
+	if len(bytes.TrimSpace(line)) == 0 && !isEnd || !r.header.hasColumns {
 		return
 	}
-	names := r.candidate
-	if r.candidate = nil; r.header.isFinished && !rowPattern.Match(line) && readings.IsTimeHeader(line, r.header.options) {
-		r.candidate = slices.Clone(line)
-	}
-	if names != nil && r.header.isExtendedBy(names, line) {
+	if names := r.header.findResizedHeader(r.previousLine, line); names != nil {
 		sendRows()
 		r.replaceHeader(names)
+	} else if r.isPreviousPending {
+		addRow(r.previousLine)
 	}
+	r.previousLine, r.isPreviousPending = append(r.previousLine[:0], line...), false
 }
 
 // replaceHeader starts a header whose columns are in line. It keeps the earlier titles, which may state the zone.
@@ -270,6 +302,10 @@ func (r *streamReader) loadCheckpoint() {
 func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch) error {
 	r.loadCheckpoint()
 	var rows []byte
+	addRow := func(line []byte) {
+		rows = append(rows, line...)
+		r.recordTitle(line)
+	}
 	sendRows := func() {
 		select {
 		case batches <- rowBatch{r.header.lines, rows}:
@@ -280,7 +316,7 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {
 		line, err := lines.ReadSlice('\n')
 		isEnd, isLong := errors.Is(err, io.EOF), errors.Is(err, bufio.ErrBufferFull)
-		r.applyWiderHeader(line, sendRows)
+		r.resolvePreviousLine(line, isEnd, addRow, sendRows)
 		switch replacement := r.header.findReplacement(line); {
 		case isLong && !r.header.hasColumns:
 			return fmt.Errorf("a line has over %d bytes; end each row with a line feed", bufferSize)
@@ -298,9 +334,10 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 			r.replaceHeader(replacement)
 		case r.header.addLine(line):
 			r.saveCheckpoint()
+		case r.header.mayEndWithHeader(line):
+			r.isPreviousPending = true
 		default:
-			rows = append(rows, line...)
-			r.recordTitle(line)
+			addRow(line)
 		}
 		if err := r.header.checkLines(isEnd); err != nil {
 			return err

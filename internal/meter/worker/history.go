@@ -41,6 +41,8 @@ type series struct {
 	// intervalDigest is the [spool.View.IntervalDigest] of a former source that the hours include, apart from future readings.
 	intervalDigest     [sha256.Size]byte
 	hasFutureIntervals bool
+	// occurrences ascend. They are those of the repeated hours and of the last hour, and none in format 1.
+	occurrences []storedOccurrence
 }
 
 type storedChannel readings.KnownChannel
@@ -95,6 +97,7 @@ func (s *series) codeFields(c *wire.Codec, isVersion1 bool) {
 	wire.List(c, &s.offsets)
 	c.Fixed(s.intervalDigest[:])
 	c.Bool(&s.hasFutureIntervals)
+	wire.List(c, &s.occurrences)
 }
 
 // removeSeries returns the series of settingsID, which is empty if there was none.
@@ -108,11 +111,11 @@ func (h *history) removeSeries(settingsID string) series {
 }
 
 // selectSettings moves the series of options to the front, and keeps the longest others. It reports whether
-// that series has gained or lost hours.
-func (h *history) selectSettings(options *Options) (isChanged bool) {
+// that series has gained or lost hours. now matters only for a series of format 1.
+func (h *history) selectSettings(options *Options, now time.Time) (isChanged bool) {
 	current := h.removeSeries(ComputeSettingsID(options.Readings))
 	if zone := options.Readings.TimeZone; zone != nil {
-		isChanged = h.selectZone(&current, zone)
+		isChanged = h.selectZone(&current, zone, now)
 	}
 	adopted := h.removeSeries(options.AdoptedSettingsID)
 	if len(current.hours) == 0 {
@@ -142,11 +145,14 @@ func (s *series) addReadings(loaded *readings.Home, firstHour clockHour, isEdita
 	for index := range added {
 		added[index].intervalMinutes = loaded.InferredIntervals[added[index].hour-start]
 	}
+	joined := s.joinOccurrences(added, loaded.Occurrences)
+	added, joined = s.restoreFirstOccurrence(added, joined, loaded, isEditable)
 	merged := limitHours(mergeLoadedHours(s.hours, added, loaded, isEditable), options)
-	if slices.Equal(merged, s.hours) {
+	occurrences := s.selectOccurrences(merged, added, joined)
+	if slices.Equal(merged, s.hours) && slices.Equal(occurrences, s.occurrences) {
 		return false
 	}
-	s.offsets = listOffsets(merged, loaded.Hourly.Start.Location())
+	s.offsets, s.occurrences = listOffsets(merged, loaded.Hourly.Start.Location()), occurrences
 	if s.hours = merged; len(added) > 0 && added[len(added)-1] == merged[len(merged)-1] {
 		_, offset := loaded.End.In(loaded.Hourly.Start.Location()).Zone()
 		s.offsetSeconds = int32(offset)

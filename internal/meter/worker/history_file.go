@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/meter/store"
@@ -20,7 +21,7 @@ type historyFile struct {
 }
 
 // openHistory loads the file, unless that has succeeded before.
-func (f *historyFile) openHistory(options *Options) (isLoaded bool, err error) {
+func (f *historyFile) openHistory(options *Options, now time.Time) (isLoaded bool, err error) {
 	if f.isOpen {
 		return false, nil
 	}
@@ -30,7 +31,7 @@ func (f *historyFile) openHistory(options *Options) (isLoaded bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	isChanged := stored.selectSettings(options)
+	isChanged := stored.selectSettings(options, now)
 	rows, err := f.tailFile.loadRows(options.StateDirectory, &stored)
 	if err != nil {
 		return false, err
@@ -45,7 +46,7 @@ func (f *historyFile) applyErasure(latest erasure, options *Options) (isErased b
 		return false
 	}
 	f.history, f.tailRows, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, true
-	f.selectSettings(options)
+	f.selectSettings(options, time.Time{})
 	return true
 }
 

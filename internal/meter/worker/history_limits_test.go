@@ -38,26 +38,3 @@ func TestKnownIssueZoneChangeAtTheUpgradeKeepsEarlierOffsets(t *testing.T) {
 	t.Parallel()
 	upgradeToRegina(t, time.Date(2022, time.October, 29, 0, 0, 0, 0, time.UTC)).expectHours(47)
 }
-
-func TestKnownIssueZoneChangeAtTheUpgradeIgnoresTheLastOffset(t *testing.T) {
-	t.Parallel()
-	upgradeToRegina(t, time.Date(2022, time.June, 1, 0, 0, 0, 0, time.UTC)).expectHours(48)
-}
-
-// The two occurrences of the hour have 1 and 3 kWh.
-func TestKnownIssueRotationKeepsOneOccurrenceOfTheRepeatedHour(t *testing.T) {
-	t.Parallel()
-	f, change := newHomeFixture(t), time.Date(2022, time.October, 30, 1, 0, 0, 0, time.UTC)
-	var rows []string
-	for _, r := range listReadings(change.Add(-3*time.Hour), change.Add(3*time.Hour), 15*time.Minute) {
-		kWh := 0.25
-		if r.Start.Truncate(time.Hour).Equal(change) {
-			kWh = 0.75
-		}
-		rows = append(rows, formatRow(r.Start, kWh))
-	}
-	f.selectZone("Europe/Berlin")
-	f.replaceRows(readingsHeader, rows[:14])
-	f.replaceRows(readingsHeader, rows[14:])
-	f.expectHours(5, 3)
-}

@@ -29,6 +29,35 @@ func TestLastRowsOfAnotherZoneAreNotJoined(t *testing.T) {
 	}
 }
 
+func TestZoneChangeAtTheUpgradeUsesTheLastOffset(t *testing.T) {
+	t.Parallel()
+	f := upgradeToRegina(t, time.Date(2022, time.June, 1, 0, 0, 0, 0, time.UTC))
+	for _, step := range []struct {
+		name      string
+		hourCount int
+	}{{"America/Regina", 0}, {"America/Regina", 0}, {"America/Mexico_City", 48}, {"America/Regina", 0}} {
+		f.selectZone(step.name)
+		f.expectHours(step.hourCount)
+	}
+}
+
+// The last reading of format 1 may end after a clock change that follows the last stored hour.
+func TestUpgradeInTheSameZoneKeepsEveryHour(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	requireNoError(t, err)
+	change := time.Date(2026, time.October, 25, 1, 0, 0, 0, time.UTC)
+	for hourCount := -72; hourCount <= 2; hourCount++ {
+		lastStart := change.Add(time.Duration(hourCount) * time.Hour).In(zone)
+		for _, end := range []time.Time{lastStart.Add(time.Hour), change.Add(3 * time.Hour).In(zone)} {
+			_, seconds := end.Zone()
+			s := series{offsetSeconds: int32(seconds), hours: []storedHour{{hour: getClockHour(lastStart)}}}
+			if _, shifted := s.splitByZone(zone, end); len(shifted) > 0 {
+				t.Errorf("the hour of %v counts as shifted if the last reading ends at %v", lastStart, end)
+			}
+		}
+	}
+}
+
 // Mexico City had daylight saving time until 30 October 2022, and Regina had none.
 func TestHoursOfAZoneWithOtherOffsetsAreKeptButNotUsed(t *testing.T) {
 	t.Parallel()

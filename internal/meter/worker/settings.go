@@ -32,7 +32,7 @@ func formatSetting(value any) string {
 	case *time.Location: // a zone has several names, and the name Local has no fixed meaning; [history.selectZone] covers other years
 		offsets := make([]int, 365)
 		for dayIndex := range offsets {
-			_, offsets[dayIndex] = time.Date(2025, time.January, 1+dayIndex, 12, 0, 0, 0, value).Zone()
+			_, offsets[dayIndex] = time.Date(settingsYear, time.January, 1+dayIndex, 12, 0, 0, 0, value).Zone()
 		}
 		return fmt.Sprint(offsets)
 	case []string:

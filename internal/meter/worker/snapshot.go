@@ -25,7 +25,7 @@ type Snapshot struct {
 func LoadSnapshot(ctx context.Context, path string, readingsOptions readings.Options, now time.Time) (*Snapshot, error) {
 	options := &Options{ReadingsPath: path, Readings: readingsOptions}
 	h := &home{Options: options, source: source{Options: options}, markTried: func() {}}
-	h.history.selectSettings(options)
+	h.history.selectSettings(options, now)
 	mergeReadings := h.mergeFile
 	if stateDirectory := filepath.Dir(filepath.Dir(path)); filepath.Clean(path) == spool.GetPath(stateDirectory) && spool.New(stateDirectory).HasIntervals() {
 		h.spool = &spoolSource{Spool: spool.New(stateDirectory)}

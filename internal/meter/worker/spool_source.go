@@ -254,7 +254,7 @@ func (m *spoolMerge) mergeParts(ctx context.Context, run *spool.Run, parts []spo
 		defer func() {
 			if len(other.hours)+len(other.channels) > 0 {
 				m.history.series = append(m.history.series, other)
-				m.history.selectSettings(m.Options)
+				m.history.selectSettings(m.Options, m.now)
 			}
 		}()
 	}

@@ -1,0 +1,69 @@
+package readings
+
+import "slices"
+
+// Occurrence is one elapsed hour with a value. The clock hour that a clock change repeats has two.
+type Occurrence struct {
+	// ClockHour counts local clock hours from 1970, and ElapsedHour counts hours from 1970 in UTC.
+	ClockHour, ElapsedHour int32
+	KWh                    float32
+}
+
+// listOccurrences returns, in ascending order, the first and the last hour with a value, and both occurrences of each repeated hour.
+func (h *hourGrid) listOccurrences() (occurrences []Occurrence) {
+	var isLastRequired bool
+	for index, bin := range h.bins {
+		if bin.localHour == 0 || !bin.isComplete() {
+			continue
+		}
+		isRepeated := len(occurrences) > 0 && occurrences[len(occurrences)-1].ClockHour == bin.localHour
+		if len(occurrences) > 1 && !isLastRequired && !isRepeated {
+			occurrences = occurrences[:len(occurrences)-1]
+		}
+		occurrences, isLastRequired = append(occurrences, Occurrence{bin.localHour, int32(h.firstHour) + int32(index), float32(bin.importKWh - bin.exportKWh)}), isRepeated
+	}
+	return occurrences
+}
+
+// isClockDescending is [isDescending] for wall-clock times. If all lie in a repeated hour, a step back starts its second pass.
+func (z *zoneCache) isClockDescending(samples []sample) bool {
+	return isDescending(samples) && slices.ContainsFunc(samples, func(s sample) bool {
+		earliest, latest, _ := z.findInstants(s.minute)
+		return earliest >= latest
+	})
+}
+
+// resolveLeadingPass moves the first samples of ch to the second pass of a repeated hour if the file starts in that hour, has only one
+// pass of it, and the previous load has had other rows in the first. Without an offset, a timestamp does not say which pass it is.
+func (c *collector) resolveLeadingPass(ch *channel) {
+	var count int
+	var shiftMinutes int32
+	for _, s := range ch.samples {
+		earliest, latest, _ := c.zone.findInstants(s.minute + c.zone.getOffset(s.minute))
+		if earliest == latest {
+			break
+		} else if s.minute == latest {
+			return
+		}
+		count, shiftMinutes = count+1, latest-earliest
+	}
+	if count == 0 || c.previousTail.Rows.isContinuedBy(ch) {
+		return
+	}
+	for index := range count {
+		ch.samples[index].minute += shiftMinutes
+	}
+}
+
+// isContinuedBy reports whether the samples of ch, which must have one, start after the rows of that channel in r, or by repeating the last ones.
+func (r *TailRows) isContinuedBy(ch *channel) bool {
+	index := slices.IndexFunc(r.channels, func(earlier channel) bool { return earlier.key == ch.key && earlier.isExport == ch.isExport })
+	if index < 0 {
+		return true
+	}
+	earlier := &r.channels[index]
+	overlap := earlier.samples[earlier.countSamplesBefore(ch.samples[0].getSecond()-sameTimeSeconds):]
+	return len(overlap) <= len(ch.samples) && slices.EqualFunc(overlap, ch.samples[:len(overlap)], func(a, b sample) bool {
+		return max(a.getSecond()-b.getSecond(), b.getSecond()-a.getSecond()) <= maxJitterSeconds && (a.value == b.value || a.isMissing() || b.isMissing())
+	})
+}
