@@ -15,4 +15,11 @@ These were argued, not measured.
 | A check-in with a ticket states it in `Allowance-Seconds`, and the shard's replica reports whether any such time is still running | Chosen. The silence counts from the end of the last one |
 
 A stolen ticket can claim any time, and so hold a round until its timeout, before any charge. An open request of a stolen member had that effect already.
-The time is in one replica's memory. If all replicas restart during the training, the committee can still be replaced, and the next one gets twice the timeout.
+
+## A restart of the shard
+
+The time was in one replica's memory, so the committee was still replaced if all replicas of the shard restarted during the training. The author of the first fix had listed that.
+A replica now reports the remaining time, and the coordinator logs its end if that is over 5 s beyond the recorded one. The default training time therefore costs no log entry, and a long one costs an entry per 5 s of check-in.
+A time in the shard's log would have changed the format of every check-in, and one in the leader's memory would not survive a rolling restart.
+
+`TestSilenceCountsFromTheEndOfTraining` shows it: without the entry, the committee is replaced 15 s after the restart.

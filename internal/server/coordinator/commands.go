@@ -45,6 +45,7 @@ func newDefinition(authority identity.PublicKey) machine.Definition[*State] {
 			new(recordClockWithArrivals),
 			new(resumeMeasurement),
 			new(addShareSet), new(dropShareSets), new(logLateShares),
+			new(recordTrainingEnd),
 		},
 		OldSnapshotDecoders: listOldSnapshotDecoders(),
 		NewStateLossCommand: func(loss replica.StateLoss) command { return &noteOwnLoss{loss} },

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ const (
 
 // prepareDealers draws the members and asks for their shares, unless next ends the check-in.
 func (p *planner) prepareDealers(state *State, observed *observations, next transition) transition {
-	switch {
+	switch next.command = cmp.Or(next.command, state.prepareTrainingEnd(observed)); {
 	case next.command != nil:
 	case state.round.memberList != nil:
 		next.command = p.dealers.askIfStalled(state, observed)

@@ -30,10 +30,29 @@ func TestSilentCommitteeIsReplacedWithBackoff(t *testing.T) {
 }
 
 func TestSilenceCountsFromTheEndOfTraining(t *testing.T) {
-	_, seconds := findCommand(newPhaseState(protocol.PhaseReview), 0, func(seconds float64, observed *observations) {
-		observed.shards.isTicketHolderTraining = seconds <= 60
-	})
-	checkClosingTime(t, seconds, 75)
+	const trainingTime = time.Minute
+	for name, restartAge := range map[string]time.Duration{"no restart": time.Hour, "the shard restarts, and the leader changes": time.Second} {
+		s, p, start, entryCount := newPhaseState(protocol.PhaseReview), new(planner), time.Now(), 0
+		age := time.Duration(0)
+		for ; age < 10*trainingTime; age += pollInterval {
+			observed := &observations{now: start.Add(age), hasComparedShard: true}
+			if age < restartAge {
+				observed.shards.trainingRemainder = max(trainingTime-age, 0)
+			} else if age == restartAge {
+				p = new(planner)
+			}
+			next := p.chooseTransition(s, observed).command
+			if _, isReplacement := next.(*replaceCommittee); isReplacement {
+				break
+			} else if next != nil {
+				expectVerdict(t, s, next, 0)
+				entryCount++
+			}
+		}
+		if expected := trainingTime + memberSilenceTimeout; (age-expected).Abs() > 2*pollInterval || entryCount > 1 {
+			t.Errorf("%s: the committee is replaced after %v and %d log entries, expected %v and at most one", name, age, entryCount, expected)
+		}
+	}
 }
 
 func TestActiveCommitteeIsKept(t *testing.T) {

@@ -18,6 +18,7 @@ func (s *State) Code(c *wire.Codec) {
 	c.Bool(&s.hasVersion6Rules)
 	s.round.clock.codeArrivals(c)
 	s.round.codeShareReferences(c)
+	wire.Uint64(c, &s.round.trainingEndUnixNano)
 }
 
 // codeVersion5 codes the fields of snapshot format version 5, with which version 6 starts.

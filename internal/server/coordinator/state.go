@@ -103,6 +103,8 @@ type roundState struct {
 	isCounted         bool        // the round has lowered remainingRoundCount
 	sleeping          sleepRecord // while the round is idle; coded by [State.Code]
 
+	trainingEndUnixNano int64 // see [recordTrainingEnd]; coded by [State.Code]
+
 	memberList      *protocol.Members // coded by [roundState.codeShares], like the next
 	isDealingPaused bool              // enough shares are stored, until their dealers turn out to be lost
 

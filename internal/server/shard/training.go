@@ -23,8 +23,11 @@ func (d *trainingDeadline) extend(round protocol.RoundID, endTime time.Time) {
 	}
 }
 
-func (d *trainingDeadline) isPending(round protocol.RoundID, now time.Time) bool {
+func (d *trainingDeadline) getRemainder(round protocol.RoundID, now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return round == d.round && now.Before(d.endTime)
+	if round != d.round {
+		return 0
+	}
+	return max(d.endTime.Sub(now), 0)
 }
