@@ -46,6 +46,9 @@ func TestOperationsMatchReference(t *testing.T) {
 			for index := range left {
 				left[index] += right[index]
 			}
+			if format.AddUnpacked(decoded, addend[:format.GetSize()]); !slices.Equal(decoded, left) {
+				t.Fatalf("width %d, length %d: unpacked sum differs from the reference", width, length)
+			}
 			expected := encodeReference(format, left)
 			if !bytes.Equal(sum, slices.Concat(expected, sentinel)) || !bytes.Equal(format.Append(nil, left), expected) {
 				t.Fatalf("width %d, length %d: sum differs from the reference", width, length)

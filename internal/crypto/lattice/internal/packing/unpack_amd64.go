@@ -12,8 +12,8 @@ type unpackPattern struct {
 	shifts      [8]uint64 // the bit of that byte where it starts
 }
 
-// unpackPrefix decodes a multiple of 64 elements, which end at a word boundary, and returns their count.
-func (f Format) unpackPrefix(values []uint64, data []byte) int {
+// unpackPrefix decodes a multiple of 64 elements, which end at a word boundary, and returns their count. If isAdding is true, it adds them to values.
+func (f Format) unpackPrefix(values []uint64, data []byte, isAdding bool) int {
 	const maxWidth, loadSize = 56, 16
 	length := min(len(values), (len(data)-loadSize)/f.width*8) &^ 63
 	if !cpu.X86.HasAVX2 || f.width > maxWidth || length <= 0 {
@@ -25,12 +25,12 @@ func (f Format) unpackPrefix(values []uint64, data []byte) int {
 		pattern.offsets[index/2], pattern.shifts[index] = pairOffset, position%8
 		pattern.byteIndexes[index] = (position/8-pairOffset)*0x0101010101010101 + 0x0706050403020100
 	}
-	unpackAVX2(values[:length], data, &pattern, f.width, f.getMask())
+	unpackAVX2(values[:length], data, &pattern, f.width, f.getMask(), isAdding)
 	return length
 }
 
 //go:noescape
-func unpackAVX2(values []uint64, data []byte, pattern *unpackPattern, width int, mask uint64)
+func unpackAVX2(values []uint64, data []byte, pattern *unpackPattern, width int, mask uint64, isAdding bool)
 
 // packPrefix encodes a multiple of 64 elements, and returns their count. It may overwrite later bytes of output.
 func (f Format) packPrefix(output []byte, values []uint64) int {

@@ -3,17 +3,35 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// UNPACK writes the four elements of the two pairs at the given offsets from SI to address.
-#define UNPACK(firstOffset, secondOffset, byteIndexes, shifts, address) \
+// UNPACK sets Y0 to the four elements of the two pairs at the given offsets from SI.
+#define UNPACK(firstOffset, secondOffset, byteIndexes, shifts) \
 	VMOVDQU     (SI)(firstOffset*1), X0;          \
 	VINSERTI128 $1, (SI)(secondOffset*1), Y0, Y0; \
 	VPSHUFB     byteIndexes, Y0, Y0;              \
 	VPSRLVQ     shifts, Y0, Y0;                   \
-	VPAND       Y5, Y0, Y0;                       \
-	VMOVDQU     Y0, address
+	VPAND       Y5, Y0, Y0
 
-// func unpackAVX2(values []uint64, data []byte, pattern *unpackPattern, width int, mask uint64)
-TEXT ·unpackAVX2(SB), NOSPLIT, $0-72
+#define STORE(address) VMOVDQU Y0, address
+
+#define ADD_AND_STORE(address) \
+	VPADDQ address, Y0, Y0; \
+	STORE(address)
+
+// UNPACK_ALL repeats from label until the values end.
+#define UNPACK_ALL(store, label) \
+	UNPACK(R8, R9, Y1, Y3);   \
+	store((DI));              \
+	UNPACK(R10, R11, Y2, Y4); \
+	store(32(DI));            \
+	ADDQ DX, SI;              \
+	ADDQ $64, DI;             \
+	SUBQ $8, CX;              \
+	JNZ  label;               \
+	VZEROUPPER;               \
+	RET
+
+// func unpackAVX2(values []uint64, data []byte, pattern *unpackPattern, width int, mask uint64, isAdding bool)
+TEXT ·unpackAVX2(SB), NOSPLIT, $0-73
 	MOVQ         values_base+0(FP), DI
 	MOVQ         values_len+8(FP), CX
 	MOVQ         data_base+24(FP), SI
@@ -28,16 +46,14 @@ TEXT ·unpackAVX2(SB), NOSPLIT, $0-72
 	VMOVDQU      (unpackPattern_byteIndexes+32)(AX), Y2
 	VMOVDQU      (unpackPattern_shifts+0)(AX), Y3
 	VMOVDQU      (unpackPattern_shifts+32)(AX), Y4
+	CMPB         isAdding+72(FP), $0
+	JNE          add
 
-loop:
-	UNPACK(R8, R9, Y1, Y3, (DI))
-	UNPACK(R10, R11, Y2, Y4, 32(DI))
-	ADDQ DX, SI
-	ADDQ $64, DI
-	SUBQ $8, CX
-	JNZ  loop
-	VZEROUPPER
-	RET
+set:
+	UNPACK_ALL(STORE, set)
+
+add:
+	UNPACK_ALL(ADD_AND_STORE, add)
 
 // func packAVX2(output []byte, values []uint64, width int, mask uint64)
 // Eight elements become four pairs, and those two quadruples of 128 bits. For an odd width the second starts at bit 4 of a byte.
