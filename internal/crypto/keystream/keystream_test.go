@@ -47,6 +47,16 @@ func TestReadsOfAnySizeMatchTheStandardLibrary(t *testing.T) {
 	})
 }
 
+func TestResetRestartsAUsedStream(t *testing.T) {
+	runWithEachImplementation(t, func(t *testing.T) {
+		key, stream := [32]byte{1}, New([32]byte{2})
+		stream.Next(21)
+		if stream.Reset(&key); !bytes.Equal(stream.Next(100), New(key).Next(100)) {
+			t.Error("the stream differs from a new one with the same key")
+		}
+	})
+}
+
 func TestRandomStreamsDiffer(t *testing.T) {
 	first, second := NewRandom(), NewRandom()
 	if bytes.Equal(first.Next(32), second.Next(32)) {

@@ -2,6 +2,7 @@ package constraint
 
 import (
 	"slices"
+	"sync"
 
 	"blindcohort/internal/crypto/keystream"
 	"blindcohort/internal/crypto/lattice/validity/internal/field"
@@ -16,20 +17,28 @@ type Challenge struct {
 	Seed                [32]byte
 }
 
-func (c Challenge) newStream(label string) *keystream.Stream {
-	return keystream.New(wire.Hash(label, &c.Binding, &c.Commitment, (*wire.Digest)(&c.Seed)))
+func (c Challenge) resetStream(stream *keystream.Stream, label string) {
+	stream.Reset(new([32]byte(wire.Hash(label, &c.Binding, &c.Commitment, (*wire.Digest)(&c.Seed)))))
 }
 
-// newSelectorStream expands the first seed.
-func (c Challenge) newSelectorStream() selectorStream {
-	return selectorStream{c.newStream("validity projections")}
+// streamPool saves a verification most of its garbage. The streams of a challenge are public.
+var streamPool = sync.Pool{New: func() any { return new(keystream.Stream) }}
+
+// acquireStream returns a stream that the caller puts into streamPool.
+func (c Challenge) acquireStream(label string) *keystream.Stream {
+	stream, _ := streamPool.Get().(*keystream.Stream)
+	c.resetStream(stream, label)
+	return stream
 }
 
 // selectorStream has a selector for each projected entry, and then one for each residual.
-type selectorStream struct{ stream *keystream.Stream }
+type selectorStream struct{ stream keystream.Stream }
+
+// reset starts s at the first selector of the first seed.
+func (s *selectorStream) reset(first Challenge) { first.resetStream(&s.stream, "validity projections") }
 
 // visitChunks calls visit for consecutive chunks of values, with the next SelectorSize bytes for each.
-func (s selectorStream) visitChunks(values []uint64, visit func(values []uint64, selectors []byte)) {
+func (s *selectorStream) visitChunks(values []uint64, visit func(values []uint64, selectors []byte)) {
 	const chunkLength = (keystream.MaxReadSize / SelectorSize) &^ 7
 	for chunk := range slices.Chunk(values, chunkLength) {
 		visit(chunk, s.stream.Next(SelectorSize*len(chunk)))
@@ -47,7 +56,8 @@ type Weights struct {
 
 // DeriveWeights expands the second seed.
 func (c Challenge) DeriveWeights(s *Shape) *Weights {
-	stream := c.newStream("validity weights")
+	stream := c.acquireStream("validity weights")
+	defer streamPool.Put(stream)
 	drawElements := func(length int) []uint64 {
 		elements := make([]uint64, length)
 		stream.FillUniform(elements, field.Modulus)
@@ -65,7 +75,8 @@ func (c Challenge) DeriveWeights(s *Shape) *Weights {
 // DeriveColumns expands the third seed into one column of each stratum, and one independent column of any.
 func (c Challenge) DeriveColumns() (columns [reedsolomon.OpeningCount]int) {
 	var offsets [reedsolomon.OpeningCount]uint64
-	stream := c.newStream("validity columns")
+	stream := c.acquireStream("validity columns")
+	defer streamPool.Put(stream)
 	stream.FillUniform(offsets[:reedsolomon.StratumCount], reedsolomon.StratumLength)
 	stream.FillUniform(offsets[reedsolomon.StratumCount:], reedsolomon.ColumnCount)
 	for index, offset := range offsets {

@@ -16,8 +16,11 @@ func sampleWord() uint64 {
 
 func TestVectorLiftsMatchScalarLifts(t *testing.T) {
 	var high, low, wide, narrow [67]uint64
-	for range 20_000 {
+	for trial := range 20_000 {
 		l := lifter{fraction{sampleWord(), sampleWord()}, fraction{sampleWord(), sampleWord()}}
+		if trial%4 == 0 { // the modulus is a power of two
+			l.low.high = 1 << (trial / 4 % 64)
+		}
 		for index := range low {
 			high[index], low[index] = sampleWord(), sampleWord()
 		}
