@@ -79,17 +79,21 @@ func (t *dealerTimer) askIfStalled(state *State, observed *observations) command
 		}
 	}
 	silence := t.members.measureSilence(observed.now, observed.members, uint64(t.arrivalCount))
+	timelyCount, slowCount := classifyTransfers(observed.members.shareTransfers)
 	switch {
 	case missingCount <= 0 || !r.canAskDealers():
 		return nil
 	case silence >= memberSilenceTimeout: // the committee can be replaced only after all members were asked
 		return &askDealers{inRound{state.bundle.Version}, lattice.CommitteeSize}
+	case timelyCount >= missingCount:
+		return nil
 	case observed.now.Sub(t.startTime) >= timeout<<t.askCount:
+		missingCount -= timelyCount
 		t.askCount++
 	case observed.members.hasQueuedShares || observed.now.Sub(t.askTime) < dealerStartTime:
 		return nil
 	default:
-		if missingCount = countSlowTransfers(observed.members.shareTransfers, lattice.Threshold-setCount); missingCount == 0 {
+		if missingCount = min(slowCount, lattice.Threshold-setCount-timelyCount); missingCount <= 0 {
 			return nil
 		}
 	}

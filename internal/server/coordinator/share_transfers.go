@@ -85,24 +85,27 @@ func (t *transferTable) estimateTransfers(cursor protocol.Cursor) (estimates []c
 	return estimates
 }
 
-// countSlowTransfers returns how many of missingCount sets would arrive sooner from a further dealer that is as fast as the
-// first quartile of the known ones. That is none if they share one bottleneck, or have equal links.
-func countSlowTransfers(estimates []control.TransferEstimate, missingCount int) int {
+// classifyTransfers counts the open transfers that will end before a new one at the rate of the first quartile, and the others.
+// None is slow if all share one bottleneck, or have equal links.
+func classifyTransfers(estimates []control.TransferEstimate) (timelyCount, slowCount int) {
 	if len(estimates) == 0 {
-		return 0
+		return 0, 0
 	}
 	var durations []time.Duration
 	for _, estimate := range estimates {
 		durations = append(durations, estimate.Duration)
 	}
 	slices.Sort(durations)
-	limit, slowCount := durations[len(durations)/4]+dealerStartTime, 0
+	limit := durations[len(durations)/4] + dealerStartTime
 	for _, estimate := range estimates {
-		if estimate.Remainder > limit {
+		switch {
+		case estimate.Remainder == 0:
+		// A transfer that trickles its last bytes has a small remainder for a long time.
+		case estimate.Remainder <= limit && estimate.Duration <= 2*limit:
+			timelyCount++
+		default:
 			slowCount++
-		} else if estimate.Remainder > 0 {
-			missingCount--
 		}
 	}
-	return max(min(slowCount, missingCount), 0)
+	return timelyCount, slowCount
 }

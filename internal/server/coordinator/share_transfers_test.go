@@ -54,7 +54,7 @@ func TestFurtherDealersReplaceThoseOnSlowUplinks(t *testing.T) {
 
 func TestNoFurtherDealerIsAskedWithoutAGain(t *testing.T) {
 	for name, getDuration := range map[string]func(int) time.Duration{
-		"equal links": func(int) time.Duration { return sharesTimeout - time.Second/2 },
+		"equal links": func(int) time.Duration { return 10 * sharesTimeout },
 		"fast links":  func(index int) time.Duration { return time.Duration(index+1) * 100 * time.Millisecond },
 		"slow spare dealers": func(index int) time.Duration {
 			return time.Duration(1+1000*(index/lattice.Threshold)) * 2 * time.Second
@@ -64,6 +64,18 @@ func TestNoFurtherDealerIsAskedWithoutAGain(t *testing.T) {
 			t.Errorf("%s: %d members were asked, expected %d", name, dealerCount, initialDealerCount)
 		}
 	}
+}
+
+func TestTransfersThatTrickleTheirLastBytesAreReplaced(t *testing.T) {
+	const storedCount = lattice.Threshold - 1
+	s, timer, start := newCheckInState(t, storedCount), new(dealerTimer), time.Now()
+	for age := time.Second; age < 2*sharesTimeout; age += pollInterval {
+		estimates := append(slices.Repeat([]control.TransferEstimate{{Duration: time.Second}}, storedCount), control.TransferEstimate{Duration: age, Remainder: 1})
+		if timer.askIfStalled(s, &observations{now: start.Add(age), members: memberActivity{openRequestCount: 1, shareTransfers: estimates}}) != nil {
+			return
+		}
+	}
+	t.Errorf("no further dealer is asked within %v", 2*sharesTimeout)
 }
 
 func TestReplicaEstimatesATransferOfShares(t *testing.T) {
