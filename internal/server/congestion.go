@@ -26,6 +26,7 @@ func (s *server) newCongestionMonitor() *congestion.Monitor {
 			return newProbeConn(conn, socket), err
 		},
 	}
+	s.admission.OnReceive = publisher.Inbound.RecordBytes
 	monitor.EnableWindows()
 	return monitor
 }

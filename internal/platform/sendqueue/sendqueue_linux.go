@@ -52,6 +52,11 @@ func SetReceiveWindow(listener net.Listener, size int) {
 	useDescriptor(listener, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, size) })
 }
 
+// SetSendWindow limits the unacknowledged bytes of any connection that listener will accept to between size and twice that.
+func SetSendWindow(listener net.Listener, size int) {
+	useDescriptor(listener, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, size) })
+}
+
 // CountUnacknowledgedBytes returns the size of conn's send queue, or zero if conn is no open socket.
 func CountUnacknowledgedBytes(conn net.Conn) (size int) {
 	useDescriptor(conn, func(descriptor int) { size, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })

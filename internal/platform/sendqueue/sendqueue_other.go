@@ -26,6 +26,9 @@ func DelayNextAcknowledgments(net.Conn) {}
 // SetReceiveWindow does nothing.
 func SetReceiveWindow(net.Listener, int) {}
 
+// SetSendWindow does nothing.
+func SetSendWindow(net.Listener, int) {}
+
 // CountUnacknowledgedBytes returns zero.
 func CountUnacknowledgedBytes(net.Conn) int { return 0 }
 

@@ -37,6 +37,7 @@ func (c *Core) ReportClients(counts ClientCounts) {
 	if health.hasSaturatedSample = c.isSaturated() || health.hasSaturatedSample && counts.IsComparable(); health.hasSaturatedSample {
 		counts.LossPermille = 0
 	}
+	health.hasLaggingSample = c.isLagging() || health.hasLaggingSample && counts.IsComparable()
 	health.clients = counts
 }
 
@@ -60,10 +61,10 @@ func (c *ClientCounts) computeBusyShare() float64 {
 	return float64(c.BusyCount) / float64(c.TotalCount)
 }
 
-// hasWorseClientLink compares the counts of a peer with this member's.
+// hasWorseClientLink compares the counts of a peer with this member's. Those of a member that has sent its clients away are low for that reason.
 func (c *Core) hasWorseClientLink(peer *ClientCounts) bool {
 	own := &c.health.clients
-	if c.isSaturated() || !peer.IsComparable() || !own.IsComparable() {
+	if c.isSaturated() || c.health.hasLaggingSample || !peer.IsComparable() || !own.IsComparable() {
 		return false
 	}
 	isLossy := peer.LossPermille >= max(minLossPermille, slownessFactor*own.LossPermille)

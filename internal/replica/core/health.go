@@ -107,6 +107,7 @@ type healthState struct {
 
 	saturationEndTick  int64 // see [Core.ReportSaturation]
 	hasSaturatedSample bool  // see [Core.ReportClients]
+	hasLaggingSample   bool  // this member has lagged since its sample of clients began
 }
 
 type peerHealth struct {
@@ -179,7 +180,7 @@ func (c *Core) findEvidence(peer *peerHealth) Cause {
 	case reportAge >= lateReportTicks && c.exceedsJitter(reportAge) && c.hasReference(peer, nil):
 		return CauseStalls
 	case !c.isSaturated() && link.isOverdue(c.tickCount) && c.exceedsJitter(c.tickCount-link.sendTick) && c.hasReference(peer, func(reference *peerHealth) bool {
-		return !reference.link.isOverdue(c.tickCount) && reference.link.provenRate >= slownessFactor*link.getMaxRate(c.tickCount)
+		return !reference.link.isOverdue(c.tickCount) && c.tickCount >= reference.link.referenceTick && reference.link.provenRate >= slownessFactor*link.getMaxRate(c.tickCount)
 	}):
 		return CauseLink
 	case diskDelay >= slownessFactor*max(1, slices.Max(c.health.diskDelays[:])) && c.exceedsJitter(diskDelay):

@@ -14,6 +14,8 @@ const (
 	probeIntervalTicks = ticksPerSecond
 	// probeTimeoutTicks is the age at which a probe is overdue.
 	probeTimeoutTicks = ticksPerSecond / 2
+	// A link is a reference only after minPunctualTicks without an overdue probe. Full queues delay the probes of all links in turn.
+	minPunctualTicks = 10 * ticksPerSecond
 	// minProbeSize exceeds a jumbo frame.
 	minProbeSize = 10 << 10
 	// MaxProbeSize is the limit of Message.PaddingSize. A link that delivers more in probeTimeoutTicks is never slow.
@@ -32,6 +34,8 @@ type linkState struct {
 	sendTick     int64
 	startCounts  byteCounts // at sendTick
 	nextSendTick int64
+	// referenceTick is when the link can be a reference again, after a probe that was overdue.
+	referenceTick int64
 
 	provenRate  int64 // the bytes per second that the last returned probe has achieved
 	backlogSize int64 // the payload bytes per probeTimeoutTicks while the last probe was overdue, or else 0
@@ -85,6 +89,7 @@ func (c *Core) chooseProbeSize(link *linkState) int64 {
 
 func (c *Core) tickProbe(id uint64, link *linkState) {
 	if link.isOverdue(c.tickCount) {
+		link.referenceTick = c.tickCount + minPunctualTicks
 		link.backlogSize = link.countPayloadBytes() * probeTimeoutTicks / (c.tickCount - link.sendTick)
 	}
 	if c.tickCount < link.nextSendTick {

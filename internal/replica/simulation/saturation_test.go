@@ -57,3 +57,30 @@ func TestSaturatedFollowerServesWhileItsLogTrails(t *testing.T) {
 		leader.runLoadUntil("the follower stops serving after its saturation", 20*time.Second, func() {}, func() bool { return !followers[0].process.core.IsAvailable() })
 	})
 }
+
+// The other process of a machine can fill its link, which this member notices only in its own probes.
+func TestLinksThatStallInTurnAreNoReference(t *testing.T) {
+	runScenarioWithSeeds(t, 2, 3, func(w *world, leader *machine, _ []*machine) {
+		w.runFor(time.Second)
+		stallAll := leader.newThrottle(0, func(_, _ uint64) bool { return true }).delayMessages
+		leader.runLoad(time.Second, stallAll)
+		applyFault := grayFaults["slow link"].start(leader.machines[leader.id%3])
+		leader.runLoad(8*time.Second, func() { applyFault(); w.requireNoDegradedMember() })
+		leader.runLoadUntil("a lasting difference counts", 10*time.Second, applyFault, func() bool { return len(leader.listDegradedMembers()) > 0 })
+	})
+}
+
+// The clients of a follower that has lagged are on the other members, so they are the only busy ones.
+func TestSampleOfAMemberThatHasLaggedIsNoReference(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.isWatermark = hasNoWatermark
+		reportIdleClients := newClientFault(core.ClientCounts{TotalCount: 40})(leader)
+		slowParts["disk"](followers[0], 8*loadSteps)
+		leader.runLoadUntil("the follower lags", 10*time.Second, reportIdleClients, func() bool { return !followers[0].process.core.IsAvailable() })
+		reportIdleClients()
+		slowParts["disk"](followers[0], 0)
+		w.runFor(70 * time.Second) // any suspicion of the disk has ended
+		applyFault := grayFaults["slow link to the clients"].start(leader)
+		leader.runLoad(8*time.Second, func() { applyFault(); w.requireNoDegradedMember() })
+	})
+}

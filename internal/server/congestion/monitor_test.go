@@ -63,10 +63,10 @@ func (p fakePath) dial() (Conn, error) {
 func TestMonitorLimitsUploadsOnlyForItsOwnCongestion(t *testing.T) {
 	const transferCount = 200
 	var (
-		longQueue      = fakePath{queueingDelay: 2 * maxQueueingDelay}
-		outboundDrops  = fakePath{queueingDelay: 10 * time.Millisecond, probeLossInterval: 2}
-		inboundDrops   = fakePath{queueingDelay: 10 * time.Millisecond, echoLossInterval: 2}
-		lossy, distant = fakePath{probeLossInterval: 3}, fakePath{roundTripTime: 3 * maxQueueingDelay}
+		longQueue        = fakePath{queueingDelay: 2 * maxQueueingDelay}
+		outboundDrops    = fakePath{queueingDelay: 10 * time.Millisecond, probeLossInterval: 2}
+		inboundDrops     = fakePath{queueingDelay: 10 * time.Millisecond, echoLossInterval: 2}
+		policed, distant = fakePath{echoLossInterval: 2}, fakePath{roundTripTime: 3 * maxQueueingDelay}
 	)
 	for name, test := range map[string]struct {
 		paths     map[string]fakePath
@@ -75,7 +75,8 @@ func TestMonitorLimitsUploadsOnlyForItsOwnCongestion(t *testing.T) {
 		"no peer":                         {nil, false},
 		"an idle link":                    {map[string]fakePath{"a": {}, "b": {}}, false},
 		"distant peers":                   {map[string]fakePath{"a": distant, "b": distant}, false},
-		"loss without a queue":            {map[string]fakePath{"a": lossy, "b": lossy}, false},
+		"one lossy peer":                  {map[string]fakePath{"a": policed, "b": {}}, false},
+		"a policer":                       {map[string]fakePath{"a": policed, "b": policed}, true},
 		"one congested peer":              {map[string]fakePath{"a": longQueue, "b": {}}, false},
 		"one peer is down":                {map[string]fakePath{"a": {isDown: true}, "b": {}}, false},
 		"one peer is frozen":              {map[string]fakePath{"a": {isFrozen: true}, "b": {}}, false},
@@ -116,22 +117,4 @@ func TestMonitorLimitsUploadsOnlyForItsOwnCongestion(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A policer drops packets without delaying any, like a lossy link.
-func TestKnownIssuePolicerIsNotDetected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, _ := fakePath{probeLossInterval: 2, echoLossInterval: 2}.dial() // it is up
-		defer conn.Close()
-		for index, p := 0, (prober{Conn: conn}); index < 100; index++ {
-			err := p.sendProbe(t.Context(), func(result probeResult) {
-				if result != (probeResult{}) {
-					t.Errorf("probe %d has the result %v", index, result)
-				}
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-	})
 }

@@ -19,9 +19,6 @@ const (
 	maxQueueingDelay = 50 * time.Millisecond
 	// That delay must last for minDelayDuration. A few entries of the log cause a shorter one, whatever the transfers are.
 	minDelayDuration = 300 * time.Millisecond
-	// A lost packet is congestion only if a recent probe without a loss was delayed by minQueueingDelay. Fewer transfers
-	// would not repair a link that drops packets while its queue is empty.
-	minQueueingDelay = 3 * time.Millisecond
 	// probeTimeout closes a connection without an echo or a probe.
 	probeTimeout = 10 * time.Second
 )
@@ -76,7 +73,6 @@ type prober struct {
 	Conn
 	minRoundTripTime time.Duration
 	lostCounts       [directionCount]int32
-	wasQueued        [2]bool   // for the latest probes without a loss; see minQueueingDelay
 	punctualTime     time.Time // of the last probe without maxQueueingDelay
 }
 
@@ -86,14 +82,11 @@ func (p *prober) sendProbe(ctx context.Context, report func(probeResult)) error 
 	if err := p.writeProbe(); err != nil {
 		return err
 	}
-	isPendingAfter := func(delay time.Duration) bool { return ctxtime.Sleep(ctx, delay) == nil && p.Measure().IsPending }
-	isQueued := isPendingAfter(p.minRoundTripTime + minQueueingDelay)
-	isDelayed := isPendingAfter(maxQueueingDelay - minQueueingDelay)
+	isDelayed := ctxtime.Sleep(ctx, p.minRoundTripTime+maxQueueingDelay) == nil && p.Measure().IsPending
 	if !isDelayed || p.punctualTime.IsZero() {
 		p.punctualTime = time.Now()
 	}
-	hasQueue := p.wasQueued[0] || p.wasQueued[1]
-	if hasQueue && p.hasLastingDelay() { // the echo may take seconds
+	if p.hasLastingDelay() { // the echo may take seconds
 		report(probeResult{true, true})
 		report = func(probeResult) {}
 	}
@@ -103,14 +96,10 @@ func (p *prober) sendProbe(ctx context.Context, report func(probeResult)) error 
 	}
 	previous := p.lostCounts
 	p.lostCounts = [...]int32{inbound: peerCount, outbound: p.Measure().LostCount}
-	losses := probeResult{inbound: peerCount > previous[inbound], outbound: p.lostCounts[outbound] > previous[outbound]}
-	if losses == (probeResult{}) {
-		p.wasQueued = [2]bool{isQueued, p.wasQueued[0]}
-		if !isDelayed || p.hasLastingDelay() {
-			report(probeResult{isDelayed, isDelayed})
-		}
-	} else if hasQueue {
+	if losses := (probeResult{inbound: peerCount > previous[inbound], outbound: p.lostCounts[outbound] > previous[outbound]}); losses != (probeResult{}) {
 		report(losses)
+	} else if !isDelayed || p.hasLastingDelay() {
+		report(probeResult{isDelayed, isDelayed})
 	}
 	return ctx.Err()
 }

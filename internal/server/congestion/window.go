@@ -1,6 +1,7 @@
 // Package congestion limits a server's concurrent transfers to what its link carries. The duration of a transfer cannot tell a
 // slow client from a congested server, so a [Monitor] probes the paths to the other replicas, which share the server's queues and
-// not the clients'. Each result adjusts the server's [Window]s. journal/link-congestion.md has the measurements.
+// not the clients'. Each result adjusts the server's [Window]s, above a floor that their goodput sets.
+// journal/link-congestion.md has the measurements.
 package congestion
 
 import (
@@ -8,6 +9,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,12 +23,11 @@ const (
 	minGrowthFraction  = 0.1
 	recoveryProbeCount = 80
 	// congestionMemory is how long [Window.IsSaturated] holds after a decrease.
-	congestionMemory = 3 * time.Second
+	congestionMemory = 10 * time.Second
 	// reservationTimeout frees the slot of a client that does not start its transfer.
 	reservationTimeout = time.Second
-	// Waiters are admitted at minByteRate even beyond the limit, on average over minRateInterval. That is a tenth of the smallest supported link,
-	// so congestion that lasts at this rate has another cause, and one transfer at a time would stall a fleet of slow meters.
-	minByteRate, minRateInterval = 10e6 / 8, time.Second
+	// Waiters are admitted at the rate of the [floor] even beyond the limit, on average over minRateInterval.
+	minRateInterval = 250 * time.Millisecond
 )
 
 // A Window is a FIFO semaphore for the transfers of one direction. It has no limit before [Window.Enable], and is safe for concurrent use.
@@ -41,9 +42,15 @@ type Window struct {
 	// These describe the time since the last adjustment.
 	peakCount, endedCount int
 
+	// These describe the time since sampleTime.
+	deliveredSize         atomic.Int64
+	transferSeconds       float64 // the integral of usedCount until countTime
+	sampleTime, countTime time.Time
+
+	floor        floor
 	clearCount   int // consecutive clear probes
 	decreaseTime time.Time
-	minRateTime  time.Time // until which the admitted waiters amount to minByteRate
+	minRateTime  time.Time // until which the admitted waiters amount to the floor's rate
 }
 
 type waiter struct {
@@ -52,7 +59,9 @@ type waiter struct {
 }
 
 // NewWindow returns a window without a limit.
-func NewWindow() *Window { return &Window{limit: math.Inf(1), onUse: func() {}} }
+func NewWindow() *Window {
+	return &Window{limit: math.Inf(1), onUse: func() {}, floor: floor{byteRate: minByteRate}}
+}
 
 // Enable sets the initial limit. The caller must then call [Window.AdjustLimit] while the window is in use. onUse must not block.
 func (w *Window) Enable(onUse func()) {
@@ -77,9 +86,30 @@ func (w *Window) AdjustLimit(isCongested bool) {
 	default:
 		w.limit = min(w.limit, max(idleFactor*w.limit, 2*peak, initialLimit))
 	}
-	w.peakCount, w.endedCount = w.usedCount, 0
+	w.sampleGoodputLocked()
+	w.limit, w.peakCount, w.endedCount = max(w.limit, w.floor.transferCount), w.usedCount, 0
 	w.admitWaitersLocked()
 	w.admitWhileLocked(func(next waiter) bool { return next.size > 0 && time.Now().After(w.minRateTime) })
+}
+
+// RecordBytes counts size bytes that have crossed the link in the window's direction.
+func (w *Window) RecordBytes(size int) { w.deliveredSize.Add(int64(size)) }
+
+func (w *Window) addCountLocked(difference int) {
+	now := time.Now()
+	w.transferSeconds += float64(w.usedCount) * now.Sub(w.countTime).Seconds()
+	w.usedCount, w.countTime = w.usedCount+difference, now
+}
+
+func (w *Window) sampleGoodputLocked() {
+	w.addCountLocked(0)
+	if duration := w.countTime.Sub(w.sampleTime); duration >= sampleInterval {
+		w.floor.addSample(goodputSample{
+			duration: duration, transferCount: w.transferSeconds / duration.Seconds(), byteRate: float64(w.deliveredSize.Swap(0)) / duration.Seconds(),
+			isCongested: w.clearCount < recoveryProbeCount/2 && w.countWaitersLocked() > 0 && !w.isPaused, hasMinLimit: w.limit < minLimit+1,
+		})
+		w.transferSeconds, w.sampleTime = 0, w.countTime
+	}
 }
 
 // SetPaused starts or ends a time in which only urgent transfers are admitted.
@@ -109,7 +139,7 @@ func (w *Window) countWaitersLocked() int { return w.urgentWaiters.Len() + w.wai
 func (w *Window) hasRoomLocked() bool { return float64(w.usedCount+1) <= w.limit }
 
 func (w *Window) addTransferLocked() {
-	w.usedCount++
+	w.addCountLocked(1)
 	w.peakCount = max(w.peakCount, w.usedCount)
 }
 
@@ -134,7 +164,7 @@ func (w *Window) admitWhileLocked(isAdmissible func(next waiter) bool) {
 		w.addTransferLocked()
 		now := time.Now()
 		surplus := min(max(w.minRateTime.Sub(now), -minRateInterval), minRateInterval)
-		w.minRateTime = now.Add(surplus + time.Duration(next.size)*time.Second/minByteRate)
+		w.minRateTime = now.Add(surplus + time.Duration(float64(next.size)/w.floor.byteRate*float64(time.Second)))
 		close(next.admitted)
 	}
 }
@@ -152,7 +182,7 @@ func (w *Window) TryAcquire() *Slot {
 }
 
 // Acquire waits until the window has room, or ctx is done. An urgent transfer waits ahead of the others.
-// size is the transfer's bytes for minByteRate. With zero, it never exceeds the limit.
+// size is the transfer's bytes for the floor's rate. With zero, it never exceeds the limit.
 func (w *Window) Acquire(ctx context.Context, isUrgent bool, size int) (*Slot, error) {
 	admitted, queue, slot := make(chan struct{}), &w.waiters, &Slot{window: w, isHeld: true}
 	if isUrgent {
@@ -211,7 +241,8 @@ func (s *Slot) free(endedCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if s.isHeld {
-		s.isHeld, w.usedCount, w.endedCount = false, w.usedCount-1, w.endedCount+endedCount
+		s.isHeld, w.endedCount = false, w.endedCount+endedCount
+		w.addCountLocked(-1)
 		w.admitWaitersLocked()
 	}
 }

@@ -128,15 +128,3 @@ func TestLastingCongestionAdmitsTheMinimumRate(t *testing.T) {
 		})
 	}
 }
-
-// Other traffic that keeps a queue in front of the server looks like that of its own transfers.
-func TestKnownIssueForeignQueueLimitsTransfers(t *testing.T) {
-	w := newEnabledWindow()
-	w.AddTransfer()
-	for range 1000 {
-		w.AdjustLimit(true)
-	}
-	if w.TryAcquire() != nil {
-		t.Error("a second transfer is admitted, although fewer transfers have not relieved the link")
-	}
-}

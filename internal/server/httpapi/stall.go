@@ -37,7 +37,13 @@ func (t *transferTimer) timeTransfer(transfer func([]byte) (int, error), buffer 
 type timedWriter struct{ call *Call }
 
 func (w timedWriter) Write(data []byte) (int, error) {
-	return writeInParts(data, timedWriteSize, func(part []byte) (int, error) { return w.call.transfer.timeTransfer(w.call.writer.Write, part) })
+	return writeInParts(data, timedWriteSize, func(part []byte) (int, error) {
+		size, err := w.call.transfer.timeTransfer(w.call.writer.Write, part)
+		if w.call.onWrite != nil {
+			w.call.onWrite(size)
+		}
+		return size, err
+	})
 }
 
 // writeInParts passes data to write in parts of at most partSize bytes, until one fails.
