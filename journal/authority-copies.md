@@ -43,7 +43,7 @@ Meters that have outgrown a pilot wait at their configured servers until its nex
 
 A deployment of 39375743 with 420 meters, three of them real processes, ran a round under its second task. The servers, the authority and one meter were then upgraded. Four further rounds had every receipt:
 under the existing task; after a rotation with two revoked names and an unpublished task, with a known bound; under a copy's task, which a released meter of the lost enrollment refused; and with that meter and its
-first credential, once the copy had enrolled its file. Both releases refused the certificate that the lost directory had issued. This ran once.
+first credential, once the copy had enrolled its file. Both releases refused the certificate that the lost directory had issued. This ran twice. Without the fixes, it stopped at the unknown bound.
 
 ## What remains
 
