@@ -101,6 +101,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
 | [CPU time per upload](upload-cpu.md) | Fewer multiplications in the verifier, one pass over the headers, and no common key for a fleet | 7% less per proof; profile-guided optimization gained nothing |
+| [Shared moments](shared-moments.md) | The opened columns share one pruned transform per row, and no proofs are verified together | 13 to 15% less per proof, with the same bytes and bounds |
 | [Huge pages](huge-pages.md) | Servers ask for transparent huge pages in their heaps | 5% less server CPU time on 32 threads |
 | [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |
 | [The committee's share of a round](committee-critical-path.md) | Shares stay in their log entries, and nothing is verified twice | A coordinator needs 308 MiB instead of 465, whose page faults delayed the key |

@@ -17,7 +17,11 @@ Each server marks as much of its heap as its memory limit with `MADV_HUGEPAGE`. 
 
 [An earlier attempt](upload-cpu.md#what-failed) showed no gain, and three simultaneous pairs of 8,000 meters on five busy cores again gave +2, +2 and -4%. So few cores contend for no lock.
 
+**Much of the cost stays where the hypervisor takes free memory back.** On three other servers (Zen 3), lock contention and shootdowns were gone, but page faults still had 8% of the samples, nearly all for clearing the pages,
+at about 2.7 ms per MB. That is the host's first touch. In such a machine with fragmented free memory, one thread touched small pages at 0.4 to 0.6 ms per MB and huge ones at 1.2 to 2.2, because only whole free huge pages are given back.
+The two settings have not run alternately on separate servers. `transparent_hugepage/enabled` set to `never` gives the old behavior.
+
 | Option | Verdict |
 |---|---|
 | Touching the heap at the start | It moves the first touch out of the round and saves no work. Every idle server, and each of a local cluster's six, would hold its whole limit |
-| Collecting at 200% instead of 300% | On paper 0.7 s less for fresh pages per server, and 1.1 s more for marking |
+| A smaller heap | Collections cost a replica 2.3 s, and 700 MB of room for garbage 1.9 s. The one is inverse to the other, so their sum is near its minimum |
