@@ -76,7 +76,7 @@ the slots' remainders share a bound, so these figures are somewhat high.
 
 The figures above are of training that chose the model with the lowest loss. With signatures, and group models that are differences from a shared one,
 the same attack in rounds 1 to 32 does more harm: 0.2832 against 0.2680, and 0.2844 against 0.2678 with the second seed, or +5.7% and +6.2%.
-That is about a quarter of the training gain instead of a tenth. The cause was not isolated. The attack now also reaches the shared model, which every group's model includes.
+That is about a quarter of the training gain instead of a tenth. [The cause](#why-the-bias-has-grown) is the shared model, which every group's model includes.
 
 | 280 of 40,000, 240 rounds, seed 1 | Rounds of the attack | Error |
 | --- | --- | --- |
@@ -86,6 +86,25 @@ That is about a quarter of the training gain instead of a tenth. The cause was n
 
 With 28 keys, both of the worst strategies give 0.2683 against 0.2679. In a task of 16 rounds, raising every weight gives 0.2956, 0.2839 and 0.2878 against 0.2743.
 No strategy here moves the centroids.
+
+## Why the bias has grown
+
+The 7.8% is the worst seed of a task of 16 rounds, and the 2.5% belongs to one of 240. These runs raise every weight with 280 of 40,000 meters and `-sample-count 400`, and change one part of the training each.
+
+| Training | 16 rounds, seeds 1 to 3 | 240 rounds, attack in 1 to 32 |
+| --- | --- | --- |
+| The product | +4.1%, +4.0%, +3.5% | +5.7%, and +6.2% with seed 2 |
+| No signatures, and so independent models | +5.4%, +3.7%, +3.3% | **+1.2%** |
+| Only the shared model | +16%, +11%, +11% | +8.1% against the product's healthy run |
+| The shared model's second moment decays by 0.9 instead of 0.99 | | +5.9% |
+| Gradients are pooled by squared size | +4.6%, +4.1%, +3.0% | +3.0%, and +1.9% with seed 2 |
+
+So short tasks have not regressed through the signatures, and long ones have, because the shared model now trains throughout. The likely mechanism is that a stolen key pushes in all eight slots, and the pooled gradient adds those pushes
+linearly but the slots' noise only in quadrature. Adam divides by that noise. The guess that the attack's large second moment slows the recovery was wrong.
+
+Pooling by squared size gives the small slots, whose means a key moves most, less weight. It also lowers `outward` from 6.9 to 1.1%, but an attack in rounds 209 to 240 only from 6.0 to 4.6%. It costs a healthy task of 240 rounds nothing.
+With 8,000 meters and 50 rounds, it raises the error by 0.0007, 0.0003, 0 and 0.0001 in four seeds. Their mean is about the margin by which `learned.toml` passes, so it is not adopted without runs of that scenario and of the real homes.
+It would change no policy, format or protocol, because the log holds each round's resulting models.
 
 ## Mistakes
 
