@@ -39,7 +39,4 @@ which holds the phase anyway. A fifth of its meters now compute 300 times slower
 
 ## What is left
 
-**Pending meters of a killed replica.** If they counted as silent for the round, every kill in a round with dropouts would cost 20 s. Counting them only after a majority's kills would avoid that, but is one more special case. Neither was tried.
-
-**The 20 s after silent dropouts.** They could run from each meter's own timeout instead of from the last upload, until under 0.5% remain. The reference round's charged dropouts are 1.2%, spread over the phase, so that would save about 40% of the phase's length.
-No rule can wait less than the absence that it covers plus a redial, which is about 17 s for 12 s. This was not measured.
+[Evidence per meter](evidence-per-meter.md) has since covered the pending meters of a killed replica, and counts the 20 s of a silent dropout from its own last byte.

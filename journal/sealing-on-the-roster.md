@@ -84,4 +84,4 @@ A build that printed the counts gave the cause. When the busiest replica was kil
 The coordinator [keeps that count](bugs/restart-forgot-silent-meters.md) for the round. They then uploaded at other replicas, but a count has no IDs, so the coordinator took the 2.9% of dropouts for them.
 
 Subtracting the later uploads would also forget meters that really are absent. If replicas reported their silent meters as a bitmap of the roster, the coordinator could remove those in its
-checkpoint of receipts. That is not built. On separate machines fewer meters should be silent, which is not measured.
+checkpoint of receipts. [Evidence per meter](evidence-per-meter.md) has since done that, and has shortened the holds above.

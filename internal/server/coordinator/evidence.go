@@ -147,6 +147,7 @@ func countEvidence(sources []*evidenceSource, receipts protocol.Bitmap, now time
 		// No upload can remove an anonymous connection from the last report of a process.
 		if addReport(&source.latest); source.latest.endTime.IsZero() && source.isCurrent(now) {
 			counts.silentCount += source.latest.ReconnectedCount
+			counts.anonymousCount += source.latest.ReconnectedCount
 			counts.expiredCount += source.latest.ExpiredCount
 		}
 		counts.holdTime = max(counts.holdTime, source.holdDeadline.Sub(now))

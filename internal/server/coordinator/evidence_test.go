@@ -95,7 +95,7 @@ func TestKilledReplicaIsRememberedByMeter(t *testing.T) {
 		"2.5% are absent with the key":         {meters: newMeterEvidence(uploadedCount, 25, control.HasKey, 0), expected: 22.5},
 		"2.5% are absent without the key":      {meters: newMeterEvidence(uploadedCount, 25, 0, 0), expected: 8.5},
 		"1% are absent without the key":        {meters: newMeterEvidence(uploadedCount, 10, 0, 0), expected: 6},
-		"1% were silent without the key":       {meters: newMeterEvidence(uploadedCount, 10, 0, 7), expected: 15.5},
+		"1% were silent without the key":       {meters: newMeterEvidence(uploadedCount, 10, 0, 7), expected: 20},
 		"1% had dropped out":                   {meters: newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 1), expected: 6},
 		"1% drop out at the survivor":          {newMeterEvidence(uploadedCount, 10, isSigned, -10), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 0), 6.5},
 		"1% with an allowance drop out there":  {newMeterEvidence(uploadedCount, 10, control.HasKey, -30), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 0), 6.5},
@@ -104,6 +104,10 @@ func TestKilledReplicaIsRememberedByMeter(t *testing.T) {
 		for _, restarts := range []bool{false, true} {
 			for _, electionSeconds := range [][]float64{nil, {2.55}} {
 				t.Run(name, func(t *testing.T) {
+					expected := test.expected
+					if electionSeconds != nil && expected >= 20 { // a new leader does not know when a silent meter last returned
+						expected = electionSeconds[0] + 20
+					}
 					checkClosingTime(t, findEvidenceClosingTime(0, electionSeconds, func(replicaIndex int, seconds float64) (control.UploadEvidence, error) {
 						switch {
 						case replicaIndex == 1 && seconds >= 3:
@@ -120,7 +124,7 @@ func TestKilledReplicaIsRememberedByMeter(t *testing.T) {
 							return control.UploadEvidence{}, errRefused
 						}
 						return control.UploadEvidence{ProcessID: 2, Uptime: time.Duration((seconds - 3) * float64(time.Second))}, nil
-					}), test.expected)
+					}), expected)
 				})
 			}
 		}

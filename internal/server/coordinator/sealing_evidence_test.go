@@ -60,6 +60,33 @@ func TestReturnOfAnExpiredMeterLeavesTheOthersTimeToRedial(t *testing.T) {
 	}
 }
 
+// The meters' host is starved, so 30% are silent from second 7 on, and upload from 10 to 15 s. 2.5% of them are then away for 12 s.
+func TestSilentMetersThatUploadLateKeepTheOthersExpected(t *testing.T) {
+	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+		lateCount := countArrivals(max(seconds-10, 0), 5, 275) + 25*countArrivals(seconds, 27, 1)
+		silentCount := (300 - lateCount) * countArrivals(seconds, 7, 1)
+		observed.shards = shardTotals{
+			receiptCount: countArrivals(seconds, 10, 700) + lateCount,
+			pending:      pendingCounts{silentCount: silentCount, expiredCount: silentCount * countArrivals(seconds, 21, 1)},
+		}
+	})
+	checkClosingTime(t, actual, 27)
+}
+
+// 3% are silent dropouts, which expire at second 21.
+func TestFewSilentMetersThatUploadLateDoNotDelayTheSeal(t *testing.T) {
+	for lateCount, expected := range map[int]float64{5: 21, 6: 30} {
+		_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+			remainingCount := lateCount - lateCount*countArrivals(seconds, 10, 1)
+			observed.shards = shardTotals{
+				receiptCount: countArrivals(seconds, 10, 970-lateCount) + lateCount - remainingCount,
+				pending:      pendingCounts{silentCount: (30 + remainingCount) * countArrivals(seconds, 7, 1), expiredCount: 30 * countArrivals(seconds, 21, 1)},
+			}
+		})
+		checkClosingTime(t, actual, expected)
+	}
+}
+
 func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing.T) {
 	newReplica := func(isServing bool, unreachableCount, finishedCount int) monitoredReplica {
 		status := control.ReplicaStatus{IsServing: isServing, UnreachableUploadCount: unreachableCount, FinishedUploadCount: finishedCount}
