@@ -87,11 +87,15 @@ func (c *Core) getStartProposal() Start {
 func (c *Core) confirmStart() bool {
 	starts, membership := &c.hardState.Starts, c.getNewestMembership()
 	var reports []*Report
+	previousStarts := starts.Stored
 	for _, id := range membership.listIDsExcept(c.config.ID) {
 		if report := c.rejoin.reports[id]; report != nil && !c.isForeign(id) {
 			reports = append(reports, report)
 			c.addStarts(report.Starts.Stored...) // this disk may have lost them
 		}
+	}
+	if !slices.Equal(previousStarts, starts.Stored) {
+		c.queueWrite(Write{}, nil) // storeStart takes them for stored, and their proposers wait until they are durable
 	}
 	if membership.isLearner(c.config.ID) || slices.ContainsFunc(reports, func(report *Report) bool { return report.IsRecovered }) {
 		return true

@@ -160,3 +160,23 @@ func (w *world) commitAfterAColdStart(duringStart func()) (backups []*memfs.FS) 
 	w.powerOffMachines()
 	return backups
 }
+
+// Two members propose a start at once, and each first sees the other's in the reports of the third.
+func TestStartThatIsLearnedFromAReportIsStored(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		leader.requireCommit(time.Second)
+		w.runFor(time.Second)
+		w.mutation.changeMessage = func(message *core.Message) {
+			if message.Kind == core.KindQuery && message.From != leader.id && message.To != leader.id {
+				message.Start = core.Start{}
+			}
+		}
+		for _, m := range w.machines {
+			m.cutPower()
+			m.start()
+		}
+		w.runFor(2 * time.Second)
+		w.mutation.changeMessage = nil
+		w.runUntil("a follower serves", 5*time.Second, func() bool { return followers[0].process.status.Serving })
+	})
+}
