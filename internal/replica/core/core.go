@@ -210,10 +210,11 @@ func (c *Core) stepRaft(message Message) {
 	if message.Kind == KindPreVote && c.membership.isRetired(message.From) {
 		c.sendReport(message.From, RequestID{}) // tells the sender of its removal
 	}
-	if c.isVoteForbidden(&message) || c.isFenced(&message) || c.isIgnoredAsDegraded(&message) {
+	if c.isVoteForbidden(&message) || c.isFenced(&message) || c.isIgnoredAsDegraded(&message) || c.isObsoletePreVoteResponse(&message) {
 		return
 	}
 	if message.isVoteRequest() && !message.Lineage.mayContain(&c.lineage) {
+		c.resolveRivalry(&message)
 		return // within one history, such a candidate cannot win anyway
 	}
 	if message.Kind == KindHeartbeat && message.Term >= c.hardState.Term && message.CommitIndex > c.log.getLast().Index {
@@ -240,6 +241,7 @@ func (c *Core) stepRaft(message Message) {
 	c.handleReady(input)
 	c.resetElectionTimer(&message)
 	c.recordLeaderState(&message)
+	c.resolveRivalry(&message)
 }
 
 func (c *Core) send(message Message) {

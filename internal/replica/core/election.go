@@ -39,6 +39,9 @@ type electionState struct {
 	lastLeaderID   uint64
 	votedTerm      uint64 // the last term in which a real election was seen
 	electionCount  int    // real elections since a leader was last known
+	// hasYielded says that a preferred rival has asked for pre-votes since this replica has. mayYield limits that to once
+	// per disconnection, because the rival may be unable to win.
+	hasYielded, mayYield bool
 
 	sampledIndex uint64 // the highest index that a leader's followers had stored at sampleTick
 	sampleTick   int64
@@ -73,12 +76,43 @@ func (c *Core) tickElection() {
 		c.checkDiskLag()
 	case c.leaderID != 0 && c.tickCount >= c.election.lastLeaderTick+leaseTicks:
 		c.forgetLeader()
-	case c.tickCount >= c.election.campaignTick && c.membership.isVoter(c.config.ID):
-		// A pre-vote changes no state, so it can be repeated soon.
-		c.scheduleCampaign(staggerTicks)
-		_ = c.raft.Campaign() // never fails
+	case c.tickCount >= c.election.campaignTick:
+		c.startCampaign()
 	}
 	c.handleReady(readyInput{})
+}
+
+// startCampaign sends pre-votes if this replica is a voter. They change no state, so they can be repeated soon.
+func (c *Core) startCampaign() {
+	if c.membership.isVoter(c.config.ID) {
+		c.scheduleCampaign(staggerTicks)
+		c.election.hasYielded = false
+		_ = c.raft.Campaign() // never fails
+		c.handleReady(readyInput{})
+	}
+}
+
+// resolveRivalry is called after the Raft library has handled message. All followers of a leader that has ended campaign together, and
+// each would grant the other's pre-vote. The longer log is therefore preferred, and then the lower ID. That affects only the
+// time of a campaign, and never a vote.
+func (c *Core) resolveRivalry(message *Message) {
+	if message.Kind != KindPreVote || c.leaderID != 0 {
+		return
+	}
+	election, last := &c.election, c.log.getLast()
+	switch {
+	case message.Position.IsBefore(last):
+		if election.electionCount == 0 { // the rival has been refused, and has no leader either
+			c.startCampaign()
+		}
+	case election.mayYield && c.role == raft.StatePreCandidate && (last.IsBefore(message.Position) || message.From < c.config.ID):
+		election.hasYielded, election.mayYield = true, false
+	}
+}
+
+// isObsoletePreVoteResponse reports whether message answers pre-votes that this replica has given up for a rival's.
+func (c *Core) isObsoletePreVoteResponse(message *Message) bool {
+	return message.Kind == KindPreVoteResponse && !message.IsRejection && c.election.hasYielded
 }
 
 func (c *Core) forgetLeader() {
@@ -87,12 +121,12 @@ func (c *Core) forgetLeader() {
 }
 
 // ReportDisconnect tells the Core that the member id has closed its connection, as the operating
-// system does when a process ends. If that is the leader, the election starts at once. A false alarm
-// is harmless: the other members refuse the pre-vote.
+// system does when a process ends. If that is the leader, the election starts after one heartbeat interval. A false alarm
+// is harmless: a heartbeat ends it, or the other members refuse the pre-vote.
 func (c *Core) ReportDisconnect(id uint64) {
 	if c.role == raft.StateFollower && id == c.leaderID {
 		c.forgetLeader()
-		c.scheduleCampaign(1)
+		c.election.campaignTick, c.election.mayYield = c.tickCount+heartbeatTicks, true
 	}
 }
 

@@ -52,6 +52,7 @@ type world struct {
 	// The probabilities that a message is lost, that it is duplicated or delayed, and that a piece of
 	// local work is postponed by one step.
 	lossRate, reorderRate, delayRate float64
+	extraDelayStepCount              int // of every message
 }
 
 func newWorld(seed uint64, groupSize int, logger *slog.Logger) *world {
@@ -123,7 +124,7 @@ func (w *world) send(message core.Message) {
 	if w.blockedLinks[[2]uint64{message.From, message.To}] || w.drawBool(w.lossRate) {
 		return
 	}
-	delay := 1
+	delay := 1 + w.extraDelayStepCount
 	for w.drawBool(w.reorderRate) {
 		delay += w.random.IntN(1 << w.random.IntN(8))
 		if w.drawBool(0.2) {
