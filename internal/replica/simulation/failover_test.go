@@ -12,8 +12,8 @@ func TestFailoverWaitsForNoTimeoutAfterTheLastDisconnection(t *testing.T) {
 	const timeout = 23 * stepDuration
 	for _, behindIndex := range []int{-1, 0, 1} {
 		for firstIndex := range 2 {
-			for gapStepCount := range time.Duration(9) {
-				t.Run(fmt.Sprint(behindIndex, firstIndex, gapStepCount*stepDuration), func(t *testing.T) {
+			for gap := time.Duration(0); gap <= 8*stepDuration; gap += stepDuration {
+				t.Run(fmt.Sprint(behindIndex, firstIndex, gap), func(t *testing.T) {
 					runScenarioWithSeeds(t, 4, 3, func(w *world, leader *machine, followers []*machine) {
 						if behindIndex >= 0 {
 							leader.setBlocked(followers[behindIndex], true)
@@ -23,7 +23,7 @@ func TestFailoverWaitsForNoTimeoutAfterTheLastDisconnection(t *testing.T) {
 						w.runFor(stepDuration)
 						w.extraDelayStepCount = 2
 						followers[firstIndex].reportDisconnect(leader)
-						w.runFor(gapStepCount * stepDuration)
+						w.runFor(gap)
 						followers[1-firstIndex].reportDisconnect(leader)
 						w.runUntil("a follower leads", timeout, func() bool { return followers[0].process.status.IsLeader || followers[1].process.status.IsLeader })
 						w.extraDelayStepCount = 0
