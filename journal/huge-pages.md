@@ -8,7 +8,7 @@ write, so the kernel maps the zero page and must then replace it on every core. 
 
 ## Choice
 
-Each server marks as much of its heap as its memory limit with `MADV_HUGEPAGE`. Kernels whose `transparent_hugepage/enabled` is `always` treat every Go heap that way.
+Each server marks as much of its heap as its memory limit with `MADV_HUGEPAGE`. That takes 9 ms at its start, and is skipped if the address space is limited. Kernels whose `transparent_hugepage/enabled` is `always` treat every Go heap that way.
 
 | `reference.toml` on one machine with 32 Zen 3 threads, alternating | Before | After |
 |---|---|---|

@@ -16,8 +16,9 @@ import (
 func adviseHugePages(size int64) {
 	// The runtime clears a whole object if any of its pages has been in use, which can be true of the first.
 	const objectSize = 4 << 20
-	// The runtime would exit if the kernel refused that much address space.
-	probe, err := unix.Mmap(-1, 0, int(min(size, math.MaxInt)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	// The runtime would exit if the kernel refused that much address space, or left none for its metadata and threads.
+	const reserveSize = 512 << 20
+	probe, err := unix.Mmap(-1, 0, int(min(size+reserveSize, math.MaxInt)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {
 		return
 	}
