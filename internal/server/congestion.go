@@ -26,7 +26,7 @@ func (s *server) newCongestionMonitor() *congestion.Monitor {
 			return newProbeConn(conn, socket), err
 		},
 	}
-	s.admission.OnReceive = publisher.Inbound.RecordBytes
+	s.admission.Inbound = publisher.Inbound
 	monitor.EnableWindows()
 	return monitor
 }

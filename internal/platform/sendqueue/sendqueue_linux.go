@@ -81,6 +81,10 @@ func MeasureRoundTripTime(conn net.Conn) time.Duration {
 // if conn is no open socket, and before Linux 4.18.
 func CountDeliveredSegments(conn net.Conn) (count uint32) { return readInfo(conn).Delivered }
 
+// CountOutOfOrderSegments returns the number of segments that conn has received after a missing one. It is zero
+// if conn is no open socket, and before Linux 5.4.
+func CountOutOfOrderSegments(conn net.Conn) uint32 { return readInfo(conn).Rcv_ooopack }
+
 // GetRetransmissionTimeout returns the kernel's bound on conn's round trip, without the backoff after a loss, or
 // zero if conn is no open socket.
 func GetRetransmissionTimeout(conn net.Conn) time.Duration {

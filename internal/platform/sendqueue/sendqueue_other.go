@@ -26,6 +26,9 @@ func DelayNextAcknowledgments(net.Conn) {}
 // SetReceiveWindow does nothing.
 func SetReceiveWindow(net.Listener, int) {}
 
+// CountOutOfOrderSegments returns zero.
+func CountOutOfOrderSegments(net.Conn) uint32 { return 0 }
+
 // SetSendWindow does nothing.
 func SetSendWindow(net.Listener, int) {}
 

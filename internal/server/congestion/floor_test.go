@@ -35,15 +35,18 @@ type modelUpload struct {
 
 // modelLink shares its capacity fairly among the uploads that its window admits from an endless queue.
 type modelLink struct {
-	capacity        float64 // in uploads per second
-	hasForeignQueue bool    // which makes every probe congested
-	isHidden        bool    // which makes every probe clear
+	capacity           float64 // in uploads per second
+	hasForeignQueue    bool    // which makes every probe congested
+	isHidden           bool    // which makes every probe clear
+	isOutbound         bool    // so no first flight is recorded
+	ownLossProbability float64 // of a first flight on the meter's own link
 
 	window       *Window
 	fleet        fleet
 	random       *rand.Rand
 	admitted     chan *Slot
 	waitingCount int
+	fullTime     time.Duration // for which the link has been full
 	running      []*modelUpload
 }
 
@@ -73,6 +76,9 @@ func (l *modelLink) sendBytes(step time.Duration) float64 {
 	remaining := capacity
 	for index, u := range started {
 		sent := min(u.rate*step.Seconds(), remaining/float64(len(started)-index), 1-u.sentFraction)
+		if u.sentFraction < 0.1 && u.sentFraction+sent >= 0.1 && !l.isOutbound {
+			l.window.RecordFirstFlight(l.isHidden && (l.fullTime >= minDelayDuration || l.random.Float64() < l.ownLossProbability))
+		}
 		u.sentFraction, remaining = u.sentFraction+sent, remaining-sent
 		l.window.RecordBytes(int(sent * modelUploadSize))
 	}
@@ -88,16 +94,16 @@ func (l *modelLink) sendBytes(step time.Duration) float64 {
 // runUploads returns the mean utilization, and the highest count of uploads.
 func (l *modelLink) runUploads(t *testing.T, duration time.Duration) (utilization float64, maxCount int) {
 	const step = maxQueueingDelay / 2
-	stepCount, fullCount := int(duration/step), 0
+	stepCount := int(duration / step)
 	for index := range stepCount {
 		l.admitUploads(t)
 		time.Sleep(step)
 		used := l.sendBytes(step)
-		if fullCount++; used < 0.99 {
-			fullCount = 0
+		if l.fullTime += step; used < 0.99 {
+			l.fullTime = 0
 		}
 		if index%2 == 0 {
-			l.window.AdjustLimit(l.hasForeignQueue || !l.isHidden && time.Duration(fullCount)*step >= minDelayDuration)
+			l.window.AdjustLimit(l.hasForeignQueue || !l.isHidden && l.fullTime >= minDelayDuration)
 		}
 		utilization, maxCount = utilization+used/float64(stepCount), max(maxCount, len(l.running))
 	}
@@ -146,14 +152,29 @@ func TestFloorFollowsALinkThatLosesCapacity(t *testing.T) {
 	})
 }
 
-// No probe passes a bottleneck that only the meters' traffic passes.
-func TestKnownIssueBottleneckOfTheMetersIsNotDetected(t *testing.T) {
+func TestLossOfMostFirstFlightsLimitsTheUploads(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownLossProbability float64
+		capacity           float64
+	}{"a bottleneck that no probe passes": {0, 83}, "meters that lose 3% on their own links": {0.26, 166}} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newModelLink(fleets["2 Mbit/s"], test.capacity)
+			link.isHidden, link.ownLossProbability = true, test.ownLossProbability
+			link.runUploads(t, 10*time.Second) // the first growth overshoots
+			if utilization, maxCount := link.runUploads(t, 10*time.Second); utilization < 0.6 || float64(maxCount) > 4*test.capacity {
+				t.Errorf("%s: up to %d uploads use %.2f of the link, expected at most %.0f and at least 0.6", name, maxCount, utilization, 4*test.capacity)
+			}
+		})
+	}
+}
+
+// Only uploads show a bottleneck that no probe passes, and only once its queue overflows.
+func TestKnownIssueBottleneckOfTheMetersLimitsNoDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, visibleCount := newModelLink(fleets["2 Mbit/s"], 83).runUploads(t, 3*time.Second)
 		link := newModelLink(fleets["2 Mbit/s"], 83)
-		link.isHidden = true
-		if _, maxCount := link.runUploads(t, 3*time.Second); maxCount < 3*visibleCount {
-			t.Errorf("up to %d uploads run, against %d if the probes pass the bottleneck", maxCount, visibleCount)
+		link.isHidden, link.isOutbound = true, true
+		if _, maxCount := link.runUploads(t, 3*time.Second); float64(maxCount) < 8*link.capacity {
+			t.Errorf("only %d downloads run on a link for %.0f a second", maxCount, link.capacity)
 		}
 	})
 }

@@ -24,6 +24,9 @@ const (
 	recoveryProbeCount = 80
 	// congestionMemory is how long [Window.IsSaturated] holds after a decrease.
 	congestionMemory = 10 * time.Second
+	// No probe passes a bottleneck that only the clients share. It counts as congestion that over maxLossyShare of the transfers lose one of their
+	// first ten packets, which takes a loss of 7%. That share is a moving average, and decays by lossyShareDecay per probe.
+	maxLossyShare, lossyShareWeight, lossyShareDecay = 0.5, 1.0 / 16, 0.995
 	// reservationTimeout frees the slot of a client that does not start its transfer.
 	reservationTimeout = time.Second
 	// Waiters are admitted at the rate of the [floor] even beyond the limit, on average over minRateInterval.
@@ -48,6 +51,7 @@ type Window struct {
 	sampleTime, countTime time.Time
 
 	floor        floor
+	lossyShare   float64
 	clearCount   int // consecutive clear probes
 	decreaseTime time.Time
 	minRateTime  time.Time // until which the admitted waiters amount to the floor's rate
@@ -74,11 +78,11 @@ func (w *Window) Enable(onUse func()) {
 func (w *Window) AdjustLimit(isCongested bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.clearCount = min(w.clearCount+1, recoveryProbeCount)
+	w.clearCount, w.lossyShare = min(w.clearCount+1, recoveryProbeCount), lossyShareDecay*w.lossyShare
 	switch peak := float64(w.peakCount); {
 	case peak == 0:
 		w.limit = max(idleFactor*w.limit, initialLimit)
-	case isCongested:
+	case isCongested || w.lossyShare > maxLossyShare:
 		// Slow transfers outlast many probes. Those that are above the limit already are no reason to lower it again.
 		w.limit, w.clearCount, w.decreaseTime = max(min(w.limit, decreaseFactor*peak), minLimit), 0, time.Now()
 	case w.countWaitersLocked() > 0 && !w.isPaused:
@@ -94,6 +98,15 @@ func (w *Window) AdjustLimit(isCongested bool) {
 
 // RecordBytes counts size bytes that have crossed the link in the window's direction.
 func (w *Window) RecordBytes(size int) { w.deliveredSize.Add(int64(size)) }
+
+// RecordFirstFlight takes whether a transfer has lost one of its first packets.
+func (w *Window) RecordFirstFlight(hasLoss bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lossyShare *= 1 - lossyShareWeight; hasLoss {
+		w.lossyShare += lossyShareWeight
+	}
+}
 
 func (w *Window) addCountLocked(difference int) {
 	now := time.Now()
