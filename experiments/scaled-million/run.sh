@@ -15,6 +15,7 @@ replace_constants protocol/policy/arrival.go ShardArrivalRate=300 'heldMeterCoun
 replace_constants server/httpapi/waiting.go uploadReturnRate=50 slowUploadRate=75
 replace_constants server/httpapi/parking.go 'resumeRate, resumeBurstCount, maxResumeCount=88, 1, 3'
 replace_constants server/httpapi/congestion.go minAdmissionRate=6 congestedHandshakeCount=4 baselineSampleCount=4
+replace_constants server/congestion/floor.go 'minByteRate=10e6 / 8 / 40'
 replace_constants server/config.go defaultMaxConnectionCount=500
 # All meters share 200 source addresses, whose shares of so few connections differ by chance.
 replace_text server/httpapi/admission.go 's|(MaxActiveCount =) 6000|\1 200|' 's|(minActiveReserve =) 3000|\1 150|' 's|(RefusalShare =) 32|\1 8|' \

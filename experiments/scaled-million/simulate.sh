@@ -17,13 +17,19 @@ done
 
 "$directory/blindcohort" simulate "$directory/scaled.toml" --report "$directory/report.json" &
 # The committee is not scaled, so its traffic bypasses the queue.
-until [ -f "$(echo "$directory"/blindcohort-*/coordinator/3/server.toml)" ]; do
+until [ -f "$(echo "$directory"/blindcohort-*/shard-0/3/server.toml)" ]; do
 	kill -0 $!
 	sleep 0.1
 done
 for port in $(sed -n "s/^public_address = '.*:\([0-9]*\)'/\1/p" "$directory"/blindcohort-*/coordinator/1/server.toml); do
 	for field in sport dport; do
 		tc filter add dev lo parent 1: prio 1 protocol ip u32 match ip $field "$port" 0xffff flowid 1:2
+	done
+done
+# With SHARED_QUEUE=1, the traffic between the shard's replicas passes the queue too, as it passes a real server's interface.
+for port in $(sed -n "${SHARED_QUEUE:+s/^peer_address = '.*:\([0-9]*\)'/\1/p}" "$directory"/blindcohort-*/shard-0/1/server.toml); do
+	for field in sport dport; do
+		tc filter add dev lo parent 1: prio 1 protocol ip u32 match ip $field "$port" 0xffff flowid 1:1
 	done
 done
 wait $!
