@@ -91,7 +91,8 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Planner](planner.md) | A pure function, which the simulation also runs | Seed 511 found a real fault at once |
 | [Admission of meters](admission.md) | Return times, and a deferral before TLS | Throughput stays above 95% at ten times the capacity |
 | [Spread arrivals](spread-arrivals.md) | A meter draws its first connection time from the task's roster size | In a scaled million, check-in takes 93 s instead of over 230 |
-| [The tail of check-in](check-in-tail.md) | Move queued handshakes, and extrapolate the dropouts | Check-in closes about 0.3 s after its spread |
+| [The tail of check-in](check-in-tail.md) | Move queued handshakes, and extrapolate the dropouts | The reference check-in takes 3.3 to 3.6 s instead of 6.6 |
+| [Recovery of check-in](check-in-recovery.md) | Retry with single SYNs, and spread new meters by their IDs | A scaled million without a task checks in within 130 s instead of over 240 |
 | [Check-in under overload](check-in-overload.md) | Defer connections once a queue delays all TCP handshakes, and double the arrival rate | In a scaled fleet, check-in takes 26 s, and ends on a fifth of the network |
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Narrow server links](link-congestion.md) | Windows that follow probes between the replicas | About 50 s at 40 Mbit/s, instead of no result |

@@ -31,6 +31,20 @@ These are the closing times of the real planner, in virtual time with servers of
 | 2% reconnect after 1.5 s, and the last arrives at 4.2 s | 4.4 | 4.4 |
 | Beside dropouts, 1% are paused until 7.6 s | 7.9 | 7.9 |
 
+## Measurements
+
+A quarter of the reference round, with a quarter of the arrival rate, ran alternately on 32 cores. Every run had the same roster of 9,793 meters.
+
+| Check-in, s | Without the change | With it |
+|---|---|---|
+| Both changes, with equally fast replicas | 4.60, 4.44, 4.46 | 3.23, 3.23, 3.22 |
+| The moves alone, while one replica shares a core with 11 busy loops | 9.81, 5.78, 5.18 | 3.90, 3.82, 4.08 |
+
+With 40 busy loops the replica was degraded in five of six runs, the moves gained nothing, and check-in took 13 to 17 s. One of those runs, with moves, lacked two meters.
+On three Zen 3 servers, check-in took 3.6 and 3.3 s, and 6.2 s with silent dropouts, against 6.6 s for release 39375743. Those builds had other changes too.
+
+That 6.2 s was earlier than the rule should allow. Check-ins lag behind dropouts, so the first tenth of a second overstated the fraction. The earlier meters must now be 15% of all.
+
 ## Not built
 
 | Option | Why not |

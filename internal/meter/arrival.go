@@ -7,6 +7,8 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/policy"
 )
 
 // After a regional outage the whole fleet starts in the same second. Its connection attempts would fill the servers' network, so
@@ -22,7 +24,19 @@ func (m *Meter) InstallTask(encoded []byte, directory *protocol.Directory) error
 
 // waitForArrivalTime precedes the meter's first connection. Its delay is random, and depends only on the task and the meter's roles.
 func (m *Meter) waitForArrivalTime(ctx context.Context) error {
+	if m.getNewestTask() == nil {
+		m.shard.FirstRetryDelay = computeDelayByID(m.config.Credential.MeterID)
+	}
 	return client.Sleep(ctx, time.Duration(rand.Float64()*float64(m.computeArrivalSpread())), m.getIdleHandler())
+}
+
+// computeDelayByID spreads the meters without a task once their first connection attempt has timed out. IDs are unique, so their
+// delays keep a fleet of any size near a shard's arrival rate. The meters of the first second need no delay.
+func computeDelayByID(meterID identity.MeterID) time.Duration {
+	if index := meterID % policy.ShardRosterLimit; index >= policy.ShardArrivalRate {
+		return time.Duration(index) * time.Second / policy.ShardArrivalRate
+	}
+	return 0
 }
 
 // computeArrivalSpread returns zero for a meter that knows no task, or for which an open round may be waiting.

@@ -12,8 +12,12 @@ import (
 // and the later ones are assumed to have the same. Any further pending meters still hold check-in. If the earlier ones were only
 // delayed, their check-ins keep it from stalling. journal/check-in-tail.md has the measurements.
 
-// maxDropoutFraction limits that fraction, because a higher one suggests a fault.
-const maxDropoutFraction = 0.03
+const (
+	// maxDropoutFraction limits that fraction, because a higher one suggests a fault.
+	maxDropoutFraction = 0.03
+	// The earlier meters must be minSampleFraction of all. Check-ins lag behind dropouts, which would inflate the fraction of a smaller sample.
+	minSampleFraction = 0.15
+)
 
 // dropoutCounts adds up the fields of [control.ReplicaStatus] with these prefixes.
 type dropoutCounts struct{ closedCount, quietCount, abandonedCount int }
@@ -45,7 +49,11 @@ func (c *timeoutCounter) extrapolateCount(arrivals *arrivalTracker, timeout time
 		c.initialCount = timedOutCount
 		return 0
 	}
+	totalCount := arrivals.countUntil(arrivals.age)
+	if float64(earlierCount) < minSampleFraction*float64(totalCount) {
+		return 0
+	}
 	dropoutCount := float64(max(timedOutCount-c.initialCount, 0))
 	minDropoutCount := max(dropoutCount-2*math.Sqrt(dropoutCount), 0) // two standard deviations below
-	return min(minDropoutCount/float64(earlierCount), maxDropoutFraction) * float64(arrivals.countUntil(arrivals.age)-earlierCount)
+	return min(minDropoutCount/float64(earlierCount), maxDropoutFraction) * float64(totalCount-earlierCount)
 }

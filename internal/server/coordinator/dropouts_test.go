@@ -47,15 +47,16 @@ func TestCheckInWaitsForDelayedMetersButNotForItsLastDropouts(t *testing.T) {
 		groups   []interruptedMeters
 		expected float64
 	}{
-		"2% close their connections":                 {[]interruptedMeters{closed}, 2.95},
-		"2% fall silent":                             {[]interruptedMeters{silent}, 6.45},
-		"2% reconnect after 1.5 s":                   {[]interruptedMeters{{count: 800, end: spread, delay: 1.5, isClosed: true}}, 4.35},
-		"beside dropouts, 1% are reset at the end":   {[]interruptedMeters{closed, {count: 400, start: 2.5, end: 2.6, delay: 1.5, isClosed: true}}, 4.55},
-		"beside dropouts, 1% are paused at the end":  {[]interruptedMeters{closed, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
-		"beside silent ones, 1% are paused":          {[]interruptedMeters{silent, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
-		"beside silent ones, 2% compute for 5 s":     {[]interruptedMeters{silent, {count: 800, end: spread, delay: 5}}, 7.85},
-		"early resets hide no meter that is paused":  {[]interruptedMeters{{count: 800, start: 0.2, end: 0.3, isClosed: true}, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
-		"10% close their connections, as in a fault": {[]interruptedMeters{{count: 4000, end: spread, isClosed: true}}, 4.55},
+		"2% close their connections":                   {[]interruptedMeters{closed}, 2.95},
+		"2% fall silent":                               {[]interruptedMeters{silent}, 6.45},
+		"2% reconnect after 1.5 s":                     {[]interruptedMeters{{count: 800, end: spread, delay: 1.5, isClosed: true}}, 4.35},
+		"beside dropouts, 1% are reset at the end":     {[]interruptedMeters{closed, {count: 400, start: 2.5, end: 2.6, delay: 1.5, isClosed: true}}, 4.55},
+		"beside dropouts, 1% are paused at the end":    {[]interruptedMeters{closed, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
+		"beside silent ones, 1% are paused":            {[]interruptedMeters{silent, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
+		"beside silent ones, 2% compute for 5 s":       {[]interruptedMeters{silent, {count: 800, end: spread, delay: 5}}, 7.85},
+		"an early fault hides no meter that is paused": {[]interruptedMeters{{count: 60, start: 0.1, end: 0.15}, {count: 600, start: 2.5, end: 2.6, delay: 5}}, 7.85},
+		"early resets hide no meter that is paused":    {[]interruptedMeters{{count: 800, start: 0.2, end: 0.3, isClosed: true}, {count: 400, start: 2.5, end: 2.6, delay: 5}}, 7.85},
+		"10% close their connections, as in a fault":   {[]interruptedMeters{{count: 4000, end: spread, isClosed: true}}, 4.55},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newPhaseState(protocol.PhaseCheckIn)

@@ -80,5 +80,21 @@ func (d *congestionDetector) recordHandshake(roundTripTime time.Duration) bool {
 // whose own transfers fill the queue.
 func (a *Admission) isCongested(conn net.Conn) bool {
 	d := a.congestion
-	return d.recordHandshake(d.measureRoundTripTime(conn)) && !a.isInPhase(protocol.PhaseUpload) && !d.limiter.Allow()
+	if !d.recordHandshake(d.measureRoundTripTime(conn)) || a.isInPhase(protocol.PhaseUpload) || d.limiter.Allow() {
+		return false
+	}
+	if a.isInPhase(protocol.PhaseCheckIn) {
+		current, _ := a.publisher.Load().watch.Get()
+		current.counts.wasCongested.Store(true)
+	}
+	return true
+}
+
+// measureCongestedRate returns this replica's check-ins per second if the network has limited the open check-in, and otherwise zero. The meters
+// that back off are then in no queue, and those that have checked in would take the network from them if they returned by the usual estimates.
+func (a *Admission) measureCongestedRate(current *publication) float64 {
+	if current.directive.Announcement.Phase != protocol.PhaseCheckIn || !current.counts.wasCongested.Load() {
+		return 0
+	}
+	return max(a.pacer.GetCompletionRate(), connectionPacing.MinRate)
 }
