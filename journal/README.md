@@ -98,7 +98,8 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Narrow server links](link-congestion.md) | Windows that follow probes between the replicas | About 50 s at 40 Mbit/s, instead of no result |
 | [Packets of an upload](upload-packets.md) | Five requests, one receive window, and priority for a resend | 20 packets after the roster instead of 33 |
 | [Cost of requests](request-cost.md) | The bundle with the announcement, P-256, and smaller TLS records | Seven requests instead of eight, and 29 packets instead of 33 |
-| [Balancing the uploads](upload-balancing.md) | The coordinator moves the end of a long queue | 8.7 s instead of 12 with one replica at half speed, in a model |
+| [Balancing the uploads](upload-balancing.md) | The coordinator moves meters by remaining time, before their key if it can | 8.1 s instead of 12 with one replica at half speed, in a model |
+| [The uploads during a failover](failover-under-load.md) | Followers campaign together, and finished meters leave room | At most 0.53 s instead of 1.5 s for an election, in a simulation |
 | [Connections and polls](connections-and-polls.md) | Park idle connections | 2.1 connections per meter instead of 4.1 |
 | [Shard CPU time](shard-cpu.md) | Batch the signatures, and update bitmaps incrementally | 4.8 ms per meter instead of 5.5 |
 | [CPU time per upload](upload-cpu.md) | Fewer multiplications in the verifier, one pass over the headers, and no common key for a fleet | 7% less per proof; profile-guided optimization gained nothing |

@@ -54,3 +54,29 @@ and the source keeps the meters that it would admit within the 0.3 s that a move
 A killed process resets each connection whose request it has not read, about 2,500 of them within 0.3 s, and a reset is never sent again. In two traces, the network dropped those of 121 and 160 charged meters, which
 then waited for their timeout of 4 s. They were the last to upload, and in a faster round they would miss it. A meter now sends one keep-alive probe when the answer to a step of its proof is 1 s late, and the machine answers that with another reset.
 The request that queues is probed only after 2.25 s, when its interim response is overdue: most wait over a second, so an earlier probe would add about 5% to a replica's packets. A shorter timeout would make a busy replica's meters prove again elsewhere.
+
+## Moving meters before their key
+
+In two reference rounds on three servers of unequal speed, one survivor ran dry for over a second, and thousands of meters began their uploads 5 to 8 s after the kill. Ordering the meters by that time showed why: they were parked
+on the slow replica behind its 6,000 active connections, still without a key. The rule saw only the upload queue, which was short there, because the same cores served keys and proofs. So the option that I had dismissed above was the right one.
+The slow replica also paid for the key and the proof of every meter that it then gave away.
+
+The rule now compares remaining times, which are a replica's connected meters over its peak rate, and takes requests for the key first. A move is limited by the target's measured rate instead of a constant, so a replica that meters cannot reach
+gets 128 at a time. It takes the front of the parked queue: these requests are not authenticated, and a meter that returns would otherwise be moved again and again. Meters that ask for a long allowance stay, because they would
+not be pending on their new connection.
+
+| The model above, which has no keys | Ideal, s | Before, s | After, s |
+|---|---|---|---|
+| 2,000 and 1,000; 0.2 s | 8 | 8.18 | 8.10 |
+| The same; 1 s | 8 | 8.50 | 8.64 |
+| 2,000 and 500; 0.2 s | 9.6 | 10.11 | 9.73 |
+
+In the next two rounds on three servers, both survivors were busy until the same half second. Those were other machines, with other changes too, and their speeds differed less. One machine of 32 cores could not show
+the gain: the simulated meters bounded the upload phase, which took 32.8 s before and 32.6 s after, in one run each.
+
+## Who is last
+
+After 99.9% of the receipts came those of the scenario's 40 meters that repeat every request 20 times. A proof takes them 60 round trips, so one that fails over, gets its key late or is moved near the end finishes up to a second after the others.
+A real meter with a slow processor is in the same position. The replica therefore measures each meter's proof, and moves a queued one only if its wait would be longer. I have not measured that on three servers.
+
+A batch also waited 200 ms at the end of the uploads. It now waits one and a half times as long as it took to fill at the replica's recent peak rate, which is 63 ms at 3,000 a second. A slow link never shows such a rate, and keeps its few entries.

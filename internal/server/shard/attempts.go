@@ -2,6 +2,7 @@ package shard
 
 import (
 	"sync"
+	"time"
 
 	"blindcohort/internal/crypto/lattice/validity"
 	"blindcohort/internal/protocol"
@@ -29,7 +30,9 @@ type attempt struct {
 	record           protocol.Record
 	signingKey       identity.PublicKey
 	transcript       validity.Transcript
-	isResend         bool // set only in a request's copy; see [protocol.ResendHeader]
+	startTime        time.Time
+	proofTime        time.Duration // from startTime until the polynomial hash
+	isResend         bool          // set only in a request's copy; see [protocol.ResendHeader]
 	hasEnded         bool
 	hasChangedRecord bool // since the meter's first attempt
 	hasProjections   bool // in this attempt or an earlier one
@@ -97,7 +100,7 @@ func (t *attemptTable) addCommitment(cursor protocol.Cursor, message *protocol.C
 	case count >= validity.MaxAttemptCount:
 		return validity.Seed{}, protocol.Errorf(protocol.NoAttempt, "meter %d has used all %d attempts on this replica", meterID, count)
 	}
-	started := &attempt{index: count, record: message.Record, signingKey: signingKey, transcript: validity.Transcript{
+	started := &attempt{index: count, startTime: time.Now(), record: message.Record, signingKey: signingKey, transcript: validity.Transcript{
 		Binding: binding, CiphertextHash: message.Record.CiphertextHash, Commitment: message.Commitment, ProjectionSeed: validity.GenerateSeed(),
 	}}
 	if latest != nil {
@@ -159,6 +162,9 @@ func (t *attemptTable) addPolynomialHash(round protocol.RoundID, message *protoc
 	return t.updateAttempt(round, message.Attempt, func(a *attempt) error {
 		if a.transcript.WeightSeed == (validity.Seed{}) {
 			return protocol.Errorf(protocol.NoAttempt, "the polynomial hash precedes the projections")
+		}
+		if a.proofTime == 0 {
+			a.proofTime = time.Since(a.startTime)
 		}
 		return storeAnswer(a, message.Hash, &a.transcript.PolynomialHash, &a.transcript.ColumnSeed)
 	})

@@ -11,8 +11,8 @@ import (
 	"blindcohort/internal/server/httpapi"
 )
 
-// moveTime is about how long a moved meter needs for its connection and another proof.
-const moveTime = 300 * time.Millisecond
+// minMoveTime is about how long a fast meter needs for another connection and proof.
+const minMoveTime = 300 * time.Millisecond
 
 // uploadQueue lists the requests that wait for the transfer table's window, so that the last can move to another replica;
 // see [control.UploadMove]. The zero value is ready.
@@ -24,8 +24,9 @@ type uploadQueue struct {
 }
 
 type queuedUpload struct {
-	meterID identity.MeterID
-	cancel  context.CancelCauseFunc
+	meterID  identity.MeterID
+	moveTime time.Duration
+	cancel   context.CancelCauseFunc
 }
 
 func (q *uploadQueue) reset() {
@@ -41,11 +42,11 @@ func (q *uploadQueue) countWaiters() int {
 }
 
 // waitInQueue calls wait, and returns the cause with which its context has ended if it fails.
-func (q *uploadQueue) waitInQueue(ctx context.Context, meterID identity.MeterID, wait func(context.Context) error) error {
+func (q *uploadQueue) waitInQueue(ctx context.Context, running *attempt, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	q.mutex.Lock()
-	element := q.waiters.PushBack(&queuedUpload{meterID, cancel})
+	element := q.waiters.PushBack(&queuedUpload{running.record.MeterID, max(running.proofTime, minMoveTime), cancel})
 	q.mutex.Unlock()
 	err := wait(ctx)
 	q.mutex.Lock()
@@ -57,17 +58,17 @@ func (q *uploadQueue) waitInQueue(ctx context.Context, meterID identity.MeterID,
 }
 
 // moveUploads ends the wait of the last move.Count meters that have not been moved before, except those that this
-// replica would admit within moveTime.
+// replica would admit before they could repeat their proofs.
 func (t *transferTable) moveUploads(move control.UploadMove) {
-	q, keptCount := &t.queue, int(t.pacer.GetCompletionRate()*moveTime.Seconds())
+	q, rate := &t.queue, t.pacer.GetCompletionRate()
 	refusal := move.NewRefusal()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.moved == nil {
 		q.moved = meterSet{}
 	}
-	for element, index := q.waiters.Back(), q.waiters.Len()-1; index >= keptCount && move.Count > 0; element, index = element.Prev(), index-1 {
-		if waiter, _ := element.Value.(*queuedUpload); !q.moved[waiter.meterID] {
+	for element, index := q.waiters.Back(), q.waiters.Len()-1; element != nil && move.Count > 0; element, index = element.Prev(), index-1 {
+		if waiter, _ := element.Value.(*queuedUpload); float64(index) >= rate*waiter.moveTime.Seconds() && !q.moved[waiter.meterID] {
 			q.moved[waiter.meterID] = true
 			waiter.cancel(refusal)
 			move.Count--
