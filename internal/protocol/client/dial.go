@@ -39,13 +39,22 @@ type connectPermitKey struct{}
 func (c *Client) dialAddress(ctx context.Context, request *Request, timeout time.Duration) (conn net.Conn, err error) {
 	dialContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	dial := func(ctx context.Context) (net.Conn, error) {
+		if request.keptDials != nil {
+			return request.keptDials.dial(ctx, c, request)
+		}
+		return c.options.Dial(ctx, request.Address)
+	}
 	if request.OnIdle == nil {
-		return c.options.Dial(dialContext, request.Address)
+		return dial(dialContext)
 	}
 	permit, done := make(chan struct{}), make(chan struct{})
+	if request.keptDials != nil {
+		permit = request.keptDials.permit
+	}
 	go func() {
 		defer close(done)
-		conn, err = c.options.Dial(context.WithValue(dialContext, connectPermitKey{}, permit), request.Address)
+		conn, err = dial(context.WithValue(dialContext, connectPermitKey{}, permit))
 	}()
 	timer := time.NewTimer(idleCallInterval)
 	defer timer.Stop()
