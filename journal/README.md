@@ -110,6 +110,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [The dealers' shares outside the log](shares-outside-the-log.md) | One copy in memory, and only late members' shares in the log | Key generation takes 16 s instead of 37 with servers on 100 Mbit/s |
 | [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Memory and disk are flat from round 1,000 to 5,000 |
 | [Checking the uplink before the charge](uplink-probe.md) | A turn sends 8 KiB and reads the current deadline first | On real TCP, half of a segment's turns were charged without a receipt |
+| [One deadline for turns](deadline-of-turns.md) | Charged turns have the rest of the ten minutes, and no more | A fixed twelfth cut them off early, and their receipts then extended the round |
 | [Narrowband turns](narrowband-turns.md) | Each meter derives its turn from its measured rate | A segment carries 29 of its 67 meters |
 
 ## The meter
