@@ -73,6 +73,8 @@ and the aim at 100 Mbit/s omits the review's 340 MB.
 
 ## Cost and limits
 
+[A floor](goodput-floor.md) and [a rule for saturated members](bugs/saturated-member-was-degraded.md) have since removed most of these limits.
+
 - The probes take about 2 Mbit/s per direction and server with three replicas, and end 5 s after the last transfer.
 - A window starts at four transfers. It needs a few probes to open for fast meters, and about 3 s for 500 slow ones.
 - A policer or a queue of a few milliseconds is not detected, nor is a bottleneck that only the meters' traffic passes. Both still overload the link.
