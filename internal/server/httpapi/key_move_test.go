@@ -37,9 +37,9 @@ func TestMoveTakesTheNextFastMetersBeforeTheirKey(t *testing.T) {
 				session := s.newSession(t, nil)
 				results[index] = make(chan error, 1)
 				go func() {
-					defer session.Close()
 					_, err := session.Try(t.Context(), client.Request{Route: protocol.RouteRoundKey, Arguments: []any{testRound}, Wait: client.MinWait, Allowance: allowance})
 					time.Sleep(test.serviceTime)
+					session.Close()
 					results[index] <- err
 				}()
 				synctest.Wait()
