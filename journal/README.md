@@ -108,7 +108,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Huge pages](huge-pages.md) | Servers ask for transparent huge pages in their heaps | 5% less server CPU time on 32 threads |
 | [Work behind the handlers](work-behind-the-handlers.md) | Polls without scans, and 21 registered verifiers per range | A status poll took 191 ms with 250,000 deferred meters, and now 1.9 |
 | [The committee's share of a round](committee-critical-path.md) | Shares stay in their log entries, and nothing is verified twice | A coordinator needs 308 MiB instead of 465, whose page faults delayed the key |
-| [The dealers' shares outside the log](shares-outside-the-log.md) | One copy in memory, and only late members' shares in the log | Key generation takes 16 s instead of 37 with servers on 100 Mbit/s |
+| [The dealers' shares outside the log](shares-outside-the-log.md) | One copy in memory, and only late members' shares in the log | Key generation takes 17 s instead of 45 with servers on 100 Mbit/s |
 | [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Memory and disk are flat from round 1,000 to 5,000 |
 | [Checking the uplink before the charge](uplink-probe.md) | A turn sends 8 KiB and reads the current deadline first | On real TCP, half of a segment's turns were charged without a receipt |
 | [One deadline for turns](deadline-of-turns.md) | Charged turns have the rest of the ten minutes, and no more | A fixed twelfth cut them off early, and their receipts then extended the round |
