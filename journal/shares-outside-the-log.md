@@ -73,7 +73,8 @@ These are single rounds of 500 meters from `three_sites.py`, in seconds. Meters 
 | A follower loses 10% of its packets | 17.8 | 12.5 |
 | The leader has 10 Mbit/s toward the meters, for two minutes | 125.3 | 125.0 |
 
-The last row is a fault of both builds: the leader was not degraded, and the review waited for the members that were downloading from it. A replica that is killed early in key generation costs about a
+In the last row neither build degraded the leader, probably because another replica still was degraded from the preceding round, and the review waited for the members that were downloading from it.
+On a new cluster that fault took 11.2 s, against 16.0 s at e744b39b. A replica that is killed early in key generation costs about a
 second on fast links, and by estimate one more upload of shares on household links, which the log did not cost.
 
 ## What remains
