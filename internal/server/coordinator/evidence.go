@@ -118,6 +118,9 @@ func (c *pendingCounts) addMeter(evidence datedEvidence) {
 		if !isClosed && evidence.age >= protocol.MaxRetryGap {
 			c.expiredCount++
 		}
+		if evidence.flags&control.HasSigned != 0 && evidence.age < maxTurnPause {
+			c.pausedCount++
+		}
 		return
 	}
 	if c.uploadCount++; evidence.flags&control.HasSigned != 0 {

@@ -72,7 +72,7 @@ func TestFollowerKeepsTheEvidenceOfAKilledReplica(t *testing.T) {
 
 		var shards shardTotals
 		s.evidence.Load().addCounts(&shards, state, time.Now())
-		if expected := (pendingCounts{silentCount: 20}); shards.pending != expected {
+		if expected := (pendingCounts{silentCount: 20, pausedCount: 20}); shards.pending != expected {
 			t.Errorf("the counts are %+v, expected %+v", shards.pending, expected)
 		}
 		if runPhase(protocol.PhaseSeal); s.evidence.Load() != nil {

@@ -13,6 +13,9 @@ import (
 // A round with turns has turnRoundLimit, or 5/4 of a window above 8 minutes. releaseTime of that is for the phases after the uploads.
 const turnRoundLimit, releaseTime = 10 * time.Minute, 30 * time.Second
 
+// maxTurnPause is how long after its last byte a charged turn is expected. A full segment can delay its packets or a new connection for that long.
+const maxTurnPause = 2 * time.Minute
+
 // computeUploadLimits returns the ages of the upload phase at which its window ends, and at which it stops waiting for charged turns. Without pending
 // turns, window is the schedule's. A leader that has restarted during the round knows less of its age, which can only lengthen both.
 func computeUploadLimits(schedule *control.Schedule, observed *observations) (window, turnDeadline time.Duration) {
