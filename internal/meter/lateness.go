@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/client"
 )
 
 // An upload is late if its phase closed without it before the announced deadline, which means that the rest of the
@@ -26,6 +27,12 @@ type uploadTiming struct {
 	deadline          time.Time
 	initialSilentTime time.Duration // of the shard's session
 	failureCount      int
+	wasRefused        bool // a server's fault has delayed the upload, which therefore says nothing about the link
+}
+
+func (t *uploadTiming) recordFailure(err error) {
+	t.failureCount++
+	t.wasRefused = t.wasRefused || client.IsConnectionRefused(err)
 }
 
 // estimateLateWeight returns the weight with which a meter starts. The ledger has only the last outcome.
@@ -43,7 +50,7 @@ func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 		m.totalLateWeight = 0
 		return
 	}
-	if protocol.GetCode(uploadErr) != protocol.Closed || time.Now().After(timing.deadline) || m.view.version != ledger.LastRound {
+	if protocol.GetCode(uploadErr) != protocol.Closed || time.Now().After(timing.deadline) || timing.wasRefused || m.view.version != ledger.LastRound {
 		return
 	}
 	if m.shard.GetSilentTime()-timing.initialSilentTime >= minInterruptionTime || timing.failureCount > maxClosingFailureCount {

@@ -1,6 +1,9 @@
 package meter
 
 import (
+	"context"
+	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,7 +29,12 @@ func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {
 		rebooted  = upload{uploadTiming{}, closed}
 		lost      = upload{late.timing, protocol.Errorf(protocol.NotFound, "the round is unknown")}
 		receipted = upload{late.timing, nil}
+		refused   = late
 	)
+	dial := func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	_, refusal := client.New(client.Options{Dial: dial}).NewSession([]string{"replica.invalid:1"}).Try(t.Context(), client.Request{})
+	refused.timing.recordFailure(refusal)
+	refused.timing.recordFailure(closed)
 	for name, test := range map[string]struct {
 		uploads  []upload
 		staysOut bool // after the last upload, and never before
@@ -36,6 +44,7 @@ func TestOnlyRepeatedLatenessKeepsAMeterOut(t *testing.T) {
 		"an outage and late":   {[]upload{silent, late}, false},
 		"four short outages":   {[]upload{silent, silent, silent, silent}, true},
 		"four deferrals":       {[]upload{deferred, deferred, deferred, deferred}, true},
+		"killed replicas":      {[]upload{late, refused, refused, refused, refused}, false},
 		"other failures":       {[]upload{late, overdue, overdue, rebooted, rebooted, lost, lost}, false},
 	} {
 		m := &Meter{shard: client.New(client.Options{}).NewSession([]string{"replica.invalid:1"})}
