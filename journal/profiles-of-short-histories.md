@@ -83,7 +83,7 @@ Linear homes are compared with their load, and the mean of 200 synthetic homes w
 | Battery | 17, 109 → 14, 96 | 5.1, 28 → 2.8, 29 | 16, 98 → 14, 101 | 11, 42 → 2.6, 24 |
 
 The synthetic groups with 90 days are thus hardly better, and no estimate can make them so. Their stated error now says that: the errors' root mean square is 0.6 to 1.0 of it. Of these 90,000 days, 19 exceed both 5% and three stated deviations, and 15 of those are batteries.
-Before, about 12,000 did. On the week after 90 days of the London homes, the error against their readings fell from 6.6 to 4.0%, with 4.2% stated. In Vancouver it fell from 9.9 to 9.3%, with 7.2% stated.
+Before, about 13,000 did. On the week after 90 days of the London homes, the error against their readings fell from 6.6 to 4.0%, with 4.2% stated. In Vancouver it fell from 9.9 to 9.3%, with 7.2% stated.
 
 | Choice | What was tried |
 |---|---|
