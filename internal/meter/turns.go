@@ -25,9 +25,6 @@ const (
 	turnLoad = 0.95
 	// turnOverlap is the part of the window by which a turn starts early. One meter alone cannot saturate a segment.
 	turnOverlap = 0.1
-	// turnSpeedup is the ratio of a late turn's mean rate to the one that it measures before its charge. Earlier turns end during
-	// its upload, and the coordinator lets a charged turn exceed the window by a twelfth.
-	turnSpeedup = 1.4
 )
 
 // linkVerdict says whether a meter's link lets it join a round.
@@ -73,14 +70,6 @@ func (s *proofState) computeTurnSilence() time.Duration {
 		return 0
 	}
 	return protocol.MaxRetryGap * time.Duration(1+s.timing.failureCount)
-}
-
-// discountUploadTime returns the expected duration of an upload that would take uploadTime at the current rate.
-func (p *participation) discountUploadTime(uploadTime time.Duration) time.Duration {
-	if p.turnDelay > 0 {
-		return time.Duration(float64(uploadTime) / turnSpeedup)
-	}
-	return uploadTime
 }
 
 // computeTurnPosition returns a value in [0, 1) that is uniform over the meters, and below 1/turnPeriod once in any

@@ -10,9 +10,11 @@ import (
 
 // checkUploadFits reports whether the meter may charge its budget, and updates offer. The uploads must still be open, with time for
 // uploadSize bytes. Only the link and the server decide that, never the readings or the group.
+//
+// The estimate assumes no gain from turns that end meanwhile. With equal shares, a turn that fits then implies that all earlier ones still fit.
 func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, keySize, uploadSize int) (bool, error) {
 	keyTime, uploadTime := p.device.Client.EstimateTransferTime(keySize), p.device.Client.EstimateTransferTime(uploadSize)
-	fitsWindow := func() bool { return p.discountUploadTime(uploadTime) <= time.Until(offer.deadline) }
+	fitsWindow := func() bool { return uploadTime <= time.Until(offer.deadline) }
 
 	// An outage during the download has extended the phase. The phase may also have ended during a slow one.
 	var err error
@@ -25,6 +27,7 @@ func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, ke
 		probeTime, err = p.sendUploadProbe(ctx, offer, protocol.MaxProbeSize)
 		uploadTime = probeTime / protocol.MaxProbeSize * time.Duration(uploadSize)
 	}
+	offer.byteTime = uploadTime / time.Duration(uploadSize)
 	return err == nil && fitsWindow(), ignoreMissedPhase(err)
 }
 

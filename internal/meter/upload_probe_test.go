@@ -49,14 +49,15 @@ func TestMeterChargesOnlyIfItsUploadFitsTheOpenPhase(t *testing.T) {
 		expectedRequestCount           int
 		expectsCharge                  bool
 	}{
-		"a fast link":                    {downlinkRate: 1e6, uplinkRate: 1e6, expectedRequestCount: 1, expectsCharge: true},
-		"a slow key":                     {downlinkRate: 900, uplinkRate: 900, expectedRequestCount: 2, expectsCharge: true},
-		"a seal during a slow key":       {downlinkRate: 900, uplinkRate: 900, isSealed: true, expectedRequestCount: 2},
-		"a link that is too slow":        {downlinkRate: 500, uplinkRate: 500, expectedRequestCount: 2},
-		"an outage during the key":       {downlinkRate: 550, uplinkRate: 550, hasOutage: true, expectedRequestCount: 2, expectsCharge: true},
-		"a turn with a free uplink":      {downlinkRate: 12_000, uplinkRate: 1000, takesTurn: true, expectedRequestCount: 2, expectsCharge: true},
-		"a turn with a congested uplink": {downlinkRate: 12_000, uplinkRate: 400, takesTurn: true, expectedRequestCount: 2},
-		"a turn with a slow key":         {downlinkRate: 400, uplinkRate: 12_000, takesTurn: true, expectedRequestCount: 2},
+		"a fast link":                       {downlinkRate: 1e6, uplinkRate: 1e6, expectedRequestCount: 1, expectsCharge: true},
+		"a slow key":                        {downlinkRate: 900, uplinkRate: 900, expectedRequestCount: 2, expectsCharge: true},
+		"a seal during a slow key":          {downlinkRate: 900, uplinkRate: 900, isSealed: true, expectedRequestCount: 2},
+		"a link that is too slow":           {downlinkRate: 500, uplinkRate: 500, expectedRequestCount: 2},
+		"an outage during the key":          {downlinkRate: 550, uplinkRate: 550, hasOutage: true, expectedRequestCount: 2, expectsCharge: true},
+		"a turn with a free uplink":         {downlinkRate: 12_000, uplinkRate: 1000, takesTurn: true, expectedRequestCount: 2, expectsCharge: true},
+		"a turn with a congested uplink":    {downlinkRate: 12_000, uplinkRate: 400, takesTurn: true, expectedRequestCount: 2},
+		"a turn that needs a faster uplink": {downlinkRate: 12_000, uplinkRate: 480, takesTurn: true, expectedRequestCount: 2},
+		"a turn with a slow key":            {downlinkRate: 400, uplinkRate: 12_000, takesTurn: true, expectedRequestCount: 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			serverTLS, clientTLS := newTestTLS(t)
@@ -93,9 +94,16 @@ func TestMeterChargesOnlyIfItsUploadFitsTheOpenPhase(t *testing.T) {
 			m.shard = m.device.Client.NewSession([]string{"replica.invalid:1"})
 			defer m.shard.Close()
 			p := &participation{Meter: m, round: &protocol.Round{Task: protocoltest.NewTask(1)}, checkIn: &protocol.CheckIn{TakesTurn: test.takesTurn}}
+			if test.takesTurn {
+				p.turnDelay = time.Second
+			}
 			response, err := m.shard.Try(t.Context(), client.Request{Route: protocol.RouteRoundKey, Arguments: []any{p.round.ID}})
 			releasedtest.Check(t, err)
-			fits, err := p.checkUploadFits(t.Context(), &keyOffer{deadline: response.UploadDeadline}, keySize, testUploadSize)
+			offer := keyOffer{deadline: response.UploadDeadline}
+			fits, err := p.checkUploadFits(t.Context(), &offer, keySize, testUploadSize)
+			if expected := time.Second / test.uplinkRate; fits && (offer.byteTime < expected/2 || offer.byteTime > 2*expected) {
+				t.Errorf("%s: byteTime is %v, expected about %v", name, offer.byteTime, expected)
+			}
 			if err != nil || fits != test.expectsCharge || requestCount != test.expectedRequestCount {
 				t.Errorf("%s: the result is %v with error %v after %d requests, expected %v after %d", name, fits, err, requestCount, test.expectsCharge, test.expectedRequestCount)
 			}

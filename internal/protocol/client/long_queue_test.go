@@ -93,3 +93,23 @@ func TestUnusedConnectionOfAKeptAttemptIsClosed(t *testing.T) {
 		}
 	})
 }
+
+// At 2 kbit/s, the bytes before the replica's answer take longer than maxChargedSilence.
+func TestByteTimeSetsTheWindowAndTheTimeout(t *testing.T) {
+	for byteTime, expectedWindow := range map[time.Duration]int{4 * time.Millisecond: minSendWindow, 200 * time.Microsecond: 10_000, 10 * time.Microsecond: 0, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			group := newScriptedGroup(t)
+			session, request, window := group.newSession(), testRequest, make(chan int, 1)
+			group.responders = []responder{func(conn net.Conn, request *http.Request) {
+				window <- session.connection.socket.sendWindow
+				time.Sleep(2 * minSendWindow * byteTime)
+				respondStatus(200, "", "")(conn, request)
+			}}
+			session.IsCharged, request.ByteTime = true, byteTime
+			_, err := session.Try(t.Context(), request)
+			if actual := <-window; err != nil || actual != expectedWindow {
+				t.Errorf("with ByteTime %v, the request ends with %v and the window is %d, expected success and %d", byteTime, err, actual, expectedWindow)
+			}
+		})
+	}
+}

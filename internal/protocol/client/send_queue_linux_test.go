@@ -85,3 +85,35 @@ func TestMaxSilenceLimitsTheTimeoutAndTheGrace(t *testing.T) {
 		timer.Stop()
 	}
 }
+
+// The peer reads nothing until the window is full, and then everything. Its buffer takes a few KiB more than the window.
+func TestSendWindowLimitsTheUnacknowledgedBytes(t *testing.T) {
+	t.Parallel()
+	const size = 40 << 10
+	s, peer := newQueuedSocket(t, 0, time.Minute)
+	_ = s.Conn.(*net.TCPConn).SetWriteBuffer(4 * size) // otherwise the test passes without a window
+	s.sendWindow = minSendWindow
+	_ = s.SetWriteDeadline(time.Now().Add(time.Second)) // fails only if it is closed
+	written, err := s.writeWithinWindow(make([]byte, size))
+	if queuedSize := sendqueue.CountUnacknowledgedBytes(s.Conn); !errors.Is(err, os.ErrDeadlineExceeded) || queuedSize > minSendWindow {
+		t.Fatalf("the write ends with %v and %d unacknowledged bytes, expected a timeout and at most %d", err, queuedSize, minSendWindow)
+	}
+	go func() {
+		_, _ = s.Write(make([]byte, size-written)) // the reader notices a failure
+		_ = s.Close()
+	}()
+	if readSize, err := io.Copy(io.Discard, peer); readSize != size {
+		t.Errorf("the peer has read %d bytes with error %v, expected %d", readSize, err, size)
+	}
+}
+
+// The send queue of a connection keeps its size after a reset.
+func TestResetEndsTheWaitForTheSendWindow(t *testing.T) {
+	t.Parallel()
+	s, peer := newQueuedSocket(t, 160<<10, time.Minute)
+	s.sendWindow = minSendWindow
+	_ = peer.Close() // with unread bytes, so it sends a reset
+	if _, err := s.Write([]byte{1}); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("error is %v, expected a reset", err)
+	}
+}
