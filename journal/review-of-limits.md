@@ -34,3 +34,14 @@ Only the negative import was reproduced; the rest is argued from the code and th
 | Over a day of rows is deleted | A file that was restored from an old copy | Dropping those hours loses history that has no other copy |
 
 Five of these had a reason that was inaccurate or incomplete, and is now corrected: the key holders' quorums, the stolen keys, the meter's clock, the override and the register's clock.
+
+## A link that slows down after the charge
+
+The developer of [the turns' deadline](deadline-of-turns.md) wrote this argument, and nobody has reviewed it.
+
+A breached server can use an upload once it has its last byte, and can deny having received it. So the charge must be durable before that byte is sent, and no message can justify a refund. Take two links that are equal until the
+charge, of which one then keeps its rate and the other stops. The meter decides alike on both. If it is ever to take part, it is charged on both, and on the second its upload arrives after any deadline.
+The coordinator must then exceed the ten minutes or seal without that upload.
+
+This proves that the loss exists, but not its size. Today the whole upload follows the charge. Sending it under a key of the meter's own, and charging before that key is disclosed, would leave one packet. The record's encrypted counts
+and the proof would have to wait for that key too, and the ledger would need a state for an upload that is saved but not charged. That is not built. It would also fix a replica's late failure, which is therefore listed as an open bug.

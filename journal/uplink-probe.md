@@ -1,5 +1,7 @@
 # Checking the uplink before the charge
 
+[One deadline for turns](deadline-of-turns.md) has since removed the speedup, and added a small send window.
+
 ## Problem
 
 [Turns](narrowband-turns.md) were tuned on segments with one channel, where a late round key is slow because earlier turns are uploading. On real TCP with a channel per direction,
