@@ -59,9 +59,24 @@ Unless stated, no run had an election that a kill does not explain, or a degrade
 
 In the model, a window behind a permanent foreign queue uses 50 to 90% of the link, against 3 to 30% for slow fleets before. Their first minute is worse, because the search starts at 10 Mbit/s.
 
+## A network that is short of packets
+
+[The scaled model](../experiments/scaled-million/run.sh) ran a fortieth of 300,000 meters at a third of the reference network, with a kill at half of the receipts. It had left under 1% with a receipt before the windows.
+Its queue holds seconds, and normally only the meters pass it. With `SHARED_QUEUE=1` the replicas do too, and the rate was raised from 120 to 200 Mbit/s for their unscaled traffic. These are single runs.
+
+| Build | Only the meters pass the queue | The replicas pass it too |
+|---|---|---|
+| The windows, before [the single SYNs](check-in-recovery.md) | 3% had a receipt after 150 s of uploads | |
+| Also deferring connections during the uploads, which was dropped | 8% after 110 s | 49% after 180 s, with two losses of the leader |
+| With the single SYNs | A collapse for 100 s, then 35 uploads a second | 27 a second up to 65%, then no leader for 160 s, when I stopped |
+| Also backing off to the spread after 503 from every replica | The same, and **published after 470 s** with 97% of the roster | 29 a second up to 45%, then no leader for 10 s, for 110 s, and again |
+
+The windows thus carry the uploads, but the bug is not closed. Packet counts in each collapse showed almost no upload: SYNs, their repeated answers and resets took half to four fifths of the queue, and handshakes that ended in 503 much of the rest.
+The last change removes those handshakes, but these runs show no clear gain from it. The meters that dial were not traced by state.
+
 ## Limits
 
 - A fleet whose meters all lose 7% of their packets, or replicas whose paths all lose some, look congested. They get the floor and its search, which is about two thirds of the link.
 - A fast meter next to the server overflows a short queue or a policer by itself, so a fifth of the packets are still dropped there, and a leader can be lost.
 - Downloads are not limited by a bottleneck that only the meters pass, and uploads only once its queue overflows.
-- A charged meter's retries cannot slow down much. One silence, two dials and three backoffs already fill `MaxRetryGap`, and the sealing rule needs that bound. The paced round keys bound the number of charged meters instead.
+- A charged meter's retries cannot slow down much. One silence, two dials and three backoffs already fill `MaxRetryGap`, and the sealing rule needs that bound. The paced round keys bound the number of charged meters instead, and the others back off to the fleet's spread.

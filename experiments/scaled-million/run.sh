@@ -5,6 +5,7 @@
 # A METER_COUNT of 7500 is a fortieth of scenarios/fleet.toml. In a new network namespace, the traffic between meters and shards passes one
 # queue, in which each packet counts 5,000 bytes more. The default rate is a fortieth of three servers' 120,000 packets or 600 MB a second.
 # It needs root and tc. With WITHOUT_TASK=1 the meters start without a task, and so connect at once. journal/spread-arrivals.md and journal/check-in-recovery.md have the results.
+# With SHARED_QUEUE=1 the shard's own traffic passes the queue too. It is not scaled, and needs about 80 Mbit/s more.
 set -eu
 mkdir -p "$1"
 directory=$(realpath "$1") network_rate=${2:-360} meter_count=${3:-25000}
@@ -16,6 +17,7 @@ replace_constants server/httpapi/waiting.go uploadReturnRate=50 slowUploadRate=7
 replace_constants server/httpapi/parking.go 'resumeRate, resumeBurstCount, maxResumeCount=88, 1, 3'
 replace_constants server/httpapi/congestion.go minAdmissionRate=6 congestedHandshakeCount=4 baselineSampleCount=4
 replace_constants server/congestion/floor.go 'minByteRate=10e6 / 8 / 40'
+replace_constants server/shard/transfers.go minBacklogCount=2
 replace_constants server/config.go defaultMaxConnectionCount=500
 # All meters share 200 source addresses, whose shares of so few connections differ by chance.
 replace_text server/httpapi/admission.go 's|(MaxActiveCount =) 6000|\1 200|' 's|(minActiveReserve =) 3000|\1 150|' 's|(RefusalShare =) 32|\1 8|' \
