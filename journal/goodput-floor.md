@@ -55,9 +55,10 @@ Unless stated, no run had an election that a kill does not explain, or a degrade
 | Fleets on 100 kbit/s; on 2 Mbit/s | 78; 68 s | 63 to 65; 64 s |
 | A foreign flow at 100 Mbit/s | Not run; none in 100 s at 40 | 41 s, of which the bytes need 14 |
 | Only the meters pass the bottleneck: 3,000 fast ones; 9,000 on 2 Mbit/s | 44; 234 s | 38; 130 s, of which the bytes need 97 |
-| The whole round at 100 Mbit/s | 74 and 84 s | 51 s, mostly because the shares left the log |
+| The whole round at 100 Mbit/s | 74 and 84 s | 51 and 58 s, mostly because the shares left the log |
+| No limit, the whole round, three alternating runs around the floor alone | 18.7, 18.2 and 17.1 s | 17.7, 16.2 and 18.0 s |
 
-In the model, a window behind a permanent foreign queue uses 50 to 90% of the link, against 3 to 30% for slow fleets before. Their first minute is worse, because the search starts at 10 Mbit/s.
+The meters' processor time limits the last row, so it would hide a small cost at a saturated server. In the model, a window behind a permanent foreign queue uses 50 to 90% of the link, against 3 to 30% for slow fleets before. Their first minute is worse, because the search starts at 10 Mbit/s.
 
 ## A network that is short of packets
 
@@ -71,7 +72,7 @@ Its queue holds seconds, and normally only the meters pass it. With `SHARED_QUEU
 | With the single SYNs | A collapse for 100 s, then 35 uploads a second | 27 a second up to 65%, then no leader for 160 s, when I stopped |
 | Also backing off to the spread after 503 from every replica | The same, and **published after 470 s** with 97% of the roster | 29 a second up to 45%, then no leader for 10 s, for 110 s, and again |
 
-The windows thus carry the uploads, but the bug is not closed. Packet counts in each collapse showed almost no upload: SYNs, their repeated answers and resets took half to four fifths of the queue, and handshakes that ended in 503 much of the rest.
+The windows thus carry the uploads, but the bug is not closed. Packet counts in each collapse showed almost no upload: SYNs, their repeated answers and resets took 36 to 86% of the capacity, and handshakes that ended in 503 much of the rest.
 The last change removes those handshakes, but these runs show no clear gain from it. The meters that dial were not traced by state.
 
 ## Limits
