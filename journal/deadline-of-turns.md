@@ -42,5 +42,16 @@ These are single runs on real TCP with 400 broadband meters, and a segment of 10
 | No speedup | | 18; 1 | 25; 0 |
 | Kept connection attempts | 9; 3 | | |
 | The send window | 14; 0 | 23; 0 | |
+| The same with at least 8 KiB, not kept | 11; 0 | | |
+| **Two minutes for a paused turn** | 16; 0 | | 28; 0 |
 
-The round of 67 meters took 548 s. With 40 meters on 280 kbit/s and no turns, all got a receipt.
+The rounds of 67 meters took 548 and 512 s. With 40 meters on 280 kbit/s and no turns, all got a receipt.
+
+| The simulator, single runs on five busy cores | Round, s | Receipts of NB-IoT | Eligible meters charged without a receipt |
+|---|---|---|---|
+| `narrowband.toml` with 2,667 meters: without the speedup; with all changes | 537; 523 | 31%; 34% | 0; 0 |
+| Three rounds of `narrowband_turns.toml` | 454, 377 and 378 | 38, 40 and 38% | 0 |
+| `field.toml` with 3,000 meters | 315 | 0 | 0 |
+| `uneven.toml` with 2,400 and 3,000 meters, second round | 111 | | 13, all on uplinks of 4 kbit/s; 17 in the first round |
+
+The simulated links have no send queue, so these runs do not test the window. More turns withdraw than with the earliest rules: after three rounds, 13 of 120 meters had no receipt yet.
