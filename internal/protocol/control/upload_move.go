@@ -22,6 +22,8 @@ const (
 	busySeconds = 2
 	// Remaining times whose ratio is below minTimeRatio may differ by noise. The ratio grows as both replicas work.
 	minTimeRatio = 1.5
+	// Download queues whose ratio is below minLengthRatio may differ by noise.
+	minLengthRatio = 2
 	// An idle replica shows too low a rate. It counts as at least minAssumedRate, and the source's over maxRateRatio.
 	minAssumedRate, maxRateRatio = 100, 4
 	// startMoveCount meters may move to a replica whatever its rate is. Any more need evidence that meters can reach it.
@@ -32,6 +34,8 @@ const (
 type UploadMove struct {
 	// KeyRequestCount is the most of the next requests for the round key that move. The replica has spent nothing on those meters.
 	KeyRequestCount int
+	// DownloadCount is the most meters that move from the front of the download queue.
+	DownloadCount int
 	// Count is the most meters that move from the end of the upload queue. They repeat their proofs.
 	Count   int
 	Address string
@@ -40,12 +44,13 @@ type UploadMove struct {
 // Code implements [wire.Message].
 func (m *UploadMove) Code(c *wire.Codec) {
 	c.Int(&m.KeyRequestCount)
+	c.Int(&m.DownloadCount)
 	c.Int(&m.Count)
 	c.String(&m.Address)
 }
 
-// CountMeters returns the number of meters of both kinds.
-func (m *UploadMove) CountMeters() int { return m.KeyRequestCount + m.Count }
+// CountMeters returns the number of meters of all kinds.
+func (m *UploadMove) CountMeters() int { return m.KeyRequestCount + m.DownloadCount + m.Count }
 
 // NewRefusal returns the answer to a moved meter.
 func (m *UploadMove) NewRefusal() error {
@@ -57,15 +62,32 @@ func ComputeUploadMove(source, target *ReplicaStatus) (move UploadMove) {
 	sourceRate := max(float64(source.UploadRate), minAssumedRate)
 	targetRate := max(float64(target.UploadRate), minAssumedRate, sourceRate/maxRateRatio)
 	sourceSeconds, targetSeconds := float64(source.ConnectedUploadCount)/sourceRate, float64(target.ConnectedUploadCount)/targetRate
-	if float64(target.QueuedPollCount+target.QueuedUploadCount) > busySeconds*targetRate || sourceSeconds < minTimeRatio*targetSeconds {
+	if float64(target.countQueuedMeters()) > busySeconds*targetRate || sourceSeconds < minTimeRatio*targetSeconds {
 		return move
 	}
 	surplus := (sourceSeconds - targetSeconds) / (1/sourceRate + 1/targetRate)
 	// A move takes half of the surplus, because the previous one or that of a third replica may not have arrived.
 	count := min(int(surplus/2), max(int(float64(target.UploadRate)*2*UploadMoveInterval.Seconds()), startMoveCount))
-	if count = min(count, source.QueuedPollCount+source.QueuedUploadCount); count >= minMoveCount {
+	if count = min(count, source.countQueuedMeters()); count >= minMoveCount {
 		move.KeyRequestCount = min(count, source.QueuedPollCount)
-		move.Count = count - move.KeyRequestCount
+		move.DownloadCount = min(count-move.KeyRequestCount, source.QueuedDownloadCount)
+		move.Count = count - move.KeyRequestCount - move.DownloadCount
+	}
+	return move
+}
+
+func (s *ReplicaStatus) countQueuedMeters() int {
+	return s.QueuedPollCount + s.QueuedDownloadCount + s.QueuedUploadCount
+}
+
+// ComputeCheckInMove is [ComputeUploadMove] for check-in, in which only downloads move. A target that has served
+// fewer meters than source may have short queues only because meters cannot reach it.
+func ComputeCheckInMove(source, target *ReplicaStatus) (move UploadMove) {
+	targetLength := target.QueuedDownloadCount + target.QueuedHandshakeCount + max(target.DeferredCount-source.DeferredCount, 0)
+	hasServedMore := target.BundleRequestCount-target.QueuedDownloadCount > source.BundleRequestCount-source.QueuedDownloadCount
+	// A move takes half of the surplus, which is half of the difference.
+	if count := (source.QueuedDownloadCount - targetLength) / 4; hasServedMore && count >= minMoveCount && source.QueuedDownloadCount >= minLengthRatio*targetLength {
+		move.DownloadCount = count
 	}
 	return move
 }

@@ -36,6 +36,10 @@ func (a *Admission) moveHandshakes(maxCount int) {
 	}
 }
 
+func (c *meterConn) recordMove() {
+	c.progress.recordMove(movedRoundTripCount*c.admission.congestion.measureRoundTripTime(c.Conn) + movedTimeoutMargin)
+}
+
 // deferImmediately answers the hello of c with the shortest deferral, and closes c.
 func (c *meterConn) deferImmediately() {
 	a := c.admission
@@ -43,7 +47,7 @@ func (c *meterConn) deferImmediately() {
 		current, _ := publisher.watch.Get()
 		current.counts.deferredConnectionCount.Add(1)
 	}
-	c.progress.recordMove(movedRoundTripCount*a.congestion.measureRoundTripTime(c.Conn) + movedTimeoutMargin)
+	c.recordMove()
 	c.sendDeferral(time.Millisecond)
 	_ = c.Close()
 }

@@ -15,6 +15,11 @@ import (
 // maxMovedAllowance excludes slow meters. On a new connection they would not be pending until their first signed record.
 const maxMovedAllowance = protocol.MaxRetryGap
 
+func (c *Call) hasMovableAllowance() bool {
+	allowance := c.GetAllowance()
+	return allowance != 0 && allowance <= maxMovedAllowance
+}
+
 // keyMove is the part of a [control.UploadMove] that applies to requests for the round key.
 type keyMove struct {
 	refusal        error
@@ -34,8 +39,8 @@ func (a *Admission) CountQueuedPolls() int { return a.queue.countPolls() }
 
 // applyKeyMove returns the refusal of a request for the round key if it moves, and otherwise nil.
 func (b *DirectivePublisher) applyKeyMove(call *Call) error {
-	move, conn, allowance := b.keyMove.Load(), getMeterConn(call.request), call.GetAllowance()
-	if move == nil || conn == nil || allowance == 0 || allowance > maxMovedAllowance || time.Now().After(move.expiry) {
+	move, conn := b.keyMove.Load(), getMeterConn(call.request)
+	if move == nil || conn == nil || !call.hasMovableAllowance() || time.Now().After(move.expiry) {
 		return nil
 	}
 	if conn.admission.CountQueuedPolls() == 0 || move.remainingCount.Add(-1) < 0 {

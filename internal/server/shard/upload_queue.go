@@ -82,6 +82,7 @@ func (s *Service) serveUploadMove(ctx context.Context, call *httpapi.Call) error
 		return err
 	}
 	s.publisher.MoveKeyRequests(move)
+	s.publisher.MoveDownloads(move)
 	s.transfers.moveUploads(move)
 	return nil
 }
