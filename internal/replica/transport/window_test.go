@@ -115,3 +115,35 @@ func TestQueuedMessagesOfAnEarlierTermAreDropped(t *testing.T) {
 		}
 	})
 }
+
+// The link is fast, and the log needs 7.5 MB/s of it for 10 s. Other traffic has raised its round trip to a second.
+func TestKnownIssueDelayOfOtherTrafficThrottlesTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageSize, messageCount, interval = 300_000, 250, 40 * time.Millisecond
+		link, recipient := &slowLink{bytesPerSecond: 500e6, roundTrip: time.Millisecond}, newEndpoint(t, "g", 2, nil, nil)
+		sender := newSender(t, "g", func(connection net.Conn) { recipient.Serve(link.connect(t.Context(), connection)) }, loadNothing)
+		messages := []core.Message{{Kind: core.KindSnapshot, To: 2, Term: 1, Snapshot: &core.Snapshot{Size: messageSize, Data: make([]byte, messageSize)}}}
+		sender.Send(messages)
+		<-recipient.received
+		link.mutex.Lock()
+		link.roundTrip = time.Second
+		link.mutex.Unlock()
+		start := time.Now()
+		go func() {
+			for range messageCount {
+				sender.Send(messages)
+				time.Sleep(interval)
+			}
+		}()
+		for receivedCount := 0; receivedCount < messageCount; {
+			select {
+			case <-recipient.received:
+				receivedCount++
+			case <-sender.sentSnapshots:
+			}
+		}
+		if lag := time.Since(start) - messageCount*interval; lag < 5*time.Second {
+			t.Errorf("the recipient lags by only %v; remove this known issue", lag)
+		}
+	})
+}
