@@ -32,6 +32,7 @@ Every meter got a receipt. The meters' processor time bounds the uploads, and ch
 | Its round, which also varies with the slow coordinator replica's deals, s | 42.8, 59.2, 44.9 | 29.3, 29.0, 53.0 |
 | Round with equal servers, s | 23.4, 21.7 | 21.3, 20.4 |
 | Connections per meter with equal servers | 1.11, 1.11 | 1.11, 1.11 |
+| Round of 3,000 meters with all links at 100 Mbit/s, s | 43.4 | 40.5 |
 
 The uploads gained nothing here, and without the change the slow replica was degraded during them. The change was not measured on separate machines.
 
