@@ -30,11 +30,12 @@ Every meter got a receipt. The meters' processor time bounds the uploads, and ch
 | Check-in with the slow server, s | 17.9, 17.8, 21.0 | 8.4, 8.1, 10.3 |
 | Its uploads, s | 16.5, 15.9, 16.1 | 18.1, 13.7, 17.4 |
 | Its round, which also varies with the slow coordinator replica's deals, s | 42.8, 59.2, 44.9 | 29.3, 29.0, 53.0 |
+| The same at 80 Mbit/s, with the leaders killed at half of the uploads: check-in; uploads, s | 15.1; 34.5 | 6.0; 19.5 |
 | Round with equal servers, s | 23.4, 21.7 | 21.3, 20.4 |
 | Connections per meter with equal servers | 1.11, 1.11 | 1.11, 1.11 |
 | Round of 3,000 meters with all links at 100 Mbit/s, s | 43.4 | 40.5 |
 
-The uploads gained nothing here, and without the change the slow replica was degraded during them. The change was not measured on separate machines.
+Without a kill, the uploads gained nothing here, and without the change the slow replica was degraded during them. The change was not measured on separate machines.
 
 ## The lag remains open
 
