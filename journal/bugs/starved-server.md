@@ -9,7 +9,7 @@ In a reference round on three servers, the host of one withheld 70% of its time,
 | Check-in took 13 s. In its last 6 s, the starved server sent about 7,000 bundles with few busy cores, and the others idled | Its probes were late, so its download window stayed small. Meters could move only while they waited for a handshake, for the active limit or for an upload's admission | Fixed |
 | Meters that uploaded to it in the first 2 s got their receipts 22 s later | It probably trailed the log from the start, and it took uploads up to its commit window of 2,048 | Open |
 | No receipts for 11 s after the kill | The election took 3.7 s while meters redialed. The leader then sent only about 5 MB/s to the follower that the quorum needed | Open |
-| 9 s from the last receipt to the seal | The time matches the [hold after an outage](../docs/spec/servers.md#pending-meters) of 11 s, which waits for meters that back off | Follows from the last row |
+| 9 s from the last receipt to the seal | The time matches the [hold after an outage](../../docs/spec/servers.md#pending-meters) of 11 s, which waits for meters that back off | Follows from the last row |
 
 ## Decision
 
@@ -39,14 +39,14 @@ Without a kill, the uploads gained nothing here, and without the change the slow
 
 ## The lag remains open
 
-At this size, the slow follower trailed by about a second, so the long stall did not reproduce. I suspected the [window of the peer connections](../docs/spec/replication.md#limits-and-timers), which takes any delay for its own queue.
+At this size, the slow follower trailed by about a second, so the long stall did not reproduce. I suspected the [window of the peer connections](../../docs/spec/replication.md#limits-and-timers), which takes any delay for its own queue.
 In virtual time, a log of 7.5 MB/s crossed a link of 500 MB/s for 10 s, after the round trip had risen from 1 ms:
 
 | Round trip, s | 0.15 | 0.3 | 0.5 | 1 |
 |---|---|---|---|---|
 | Lag at the end, s | 0.1 | 0.3 | 1.1 | 12.1 |
 
-A queue of a second thus leaves 3.4 MB/s, which fits the time after the kill. Shorter constant delays do not explain the earlier lag, nor the [slow return of a restarted replica](failover-under-load.md#what-failed). The round trips of the real run were not recorded.
+A queue of a second thus leaves 3.4 MB/s, which fits the time after the kill. Shorter constant delays do not explain the earlier lag, nor the [slow return of a restarted replica](../failover-under-load.md#what-failed). The round trips of the real run were not recorded.
 
 | Option | Why it was not built |
 |---|---|
