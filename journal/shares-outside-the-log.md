@@ -28,8 +28,8 @@ On three fast servers the last set of shares arrived 0.3 s before check-in close
 | **One copy in memory, a copy at the member's replica, and the late members' shares in the log** | Chosen; [deals.md](../docs/spec/deals.md#where-the-shares-are-stored) has the rules. 121 MB move between servers, evenly, and 2.2 MB per absent member reach the log |
 
 [An earlier attempt](degraded-replicas.md#the-dealers-shares-stay-in-the-log) rejected this because late members could never catch up. They need at most 30% of the shares, and usually
-only the dropouts are late, so waiting for a second without an acceptance makes the log entry small. That second is the price: a replica that dies in it can leave late members without a share. A dishonest
-dealer could always do that to the same 30 members, so the worst case is unchanged. Below 70 acceptances there would be more of them, so that review waits for the log.
+only the dropouts are late, so waiting for a second without an acceptance makes the log entry small. A replica that dies in that second can leave late members without a share. With over
+21 of them that [can stall a round](bugs/lost-replica-stalled-decryption.md), so a review with under 79 acceptances waits for the log.
 
 A replica copies a third of a set per request, also for a member that has come to the wrong replica. Single shares would need 14 requests per member, each with a connection or a round trip.
 Meters of 39375743 choose a replica at random, so with only those every replica copies everything: the log's traffic, without its disk writes.
@@ -73,7 +73,7 @@ These are single rounds of 500 meters from `three_sites.py`, in seconds. Meters 
 | A follower loses 10% of its packets | 17.8 | 12.5 |
 | The leader has 10 Mbit/s toward the meters, for two minutes | 125.3 | 125.0 |
 
-In the last row neither build degraded the leader, probably because another replica still was degraded from the preceding round, and the review waited for the members that were downloading from it.
+In the last row neither build degraded the leader, [because](review-of-shares.md#the-slow-review-after-a-degradation) another replica still was degraded from the preceding round, and the review waited for the members that were downloading from it.
 On a new cluster that fault took 11.2 s, against 16.0 s at e744b39b. A replica that is killed early in key generation costs about a
 second on fast links, and by estimate one more upload of shares on household links, which the log did not cost.
 

@@ -14,8 +14,10 @@ import (
 // 30 members are lost later, so the review waits for a margin while enough members are downloading.
 
 const (
-	// reviewTarget acceptances end the review at once. It is the most that remain when 30 members are lost early.
+	// reviewTarget acceptances end the review once the other members' shares are in the log. It is the most that remain when 30 members are lost early.
 	reviewTarget = 70
+	// unloggedReviewTarget acceptances end it at once. Every quorum then has enough shares to decrypt, even if a replica loses the others.
+	unloggedReviewTarget = lattice.AgreementQuorum + lattice.CommitteeSize - policy.Quorum
 	// reviewExtension is how long the review continues without enough downloads to reach reviewTarget. It covers a
 	// member's socket buffers and its verification. A download that is blocked for longer does not count.
 	reviewExtension = 10 * time.Second
@@ -24,7 +26,7 @@ const (
 	slowReviewRoundAge = 5 * time.Minute
 )
 
-// chooseReviewEnd ends a review that a quorum has accepted, and that is not expected to reach reviewTarget.
+// chooseReviewEnd ends a review that has reached reviewTarget, or has a quorum and is not expected to reach it.
 func (p *planner) chooseReviewEnd(state *State, observed *observations) transition {
 	acceptedCount := state.round.countMembers(hasAccepted)
 	if acceptedCount < policy.Quorum {
@@ -38,16 +40,16 @@ func (p *planner) chooseReviewEnd(state *State, observed *observations) transiti
 	if canReachTarget && (observed.roundAge < slowReviewRoundAge || observed.phaseAge < 2*p.reviewQuorumAge) {
 		p.reviewDeadline = observed.now.Add(reviewExtension)
 	}
-	if observed.now.Before(p.reviewDeadline) {
+	if acceptedCount < reviewTarget && observed.now.Before(p.reviewDeadline) {
 		return newWait("further key holders to accept the deals (%d of %d; %d suffice)", acceptedCount, reviewTarget, policy.Quorum)
 	}
-	if state.round.hasUnloggedShares() { // over 30 members would otherwise lose their shares with one replica
+	if state.round.hasUnloggedShares() { // too many members would otherwise lose their shares with one replica
 		return newWait("the coordinator's replicas to log the shares of the %d other key holders", lattice.CommitteeSize-acceptedCount)
 	}
 	return transition{command: &endReview{inRound{state.bundle.Version}, state.round.hashCertificate()}}
 }
 
-// endReview fixes the deals with fewer than [reviewTarget] acceptances.
+// endReview fixes the deals with fewer than [unloggedReviewTarget] acceptances.
 type endReview struct {
 	inRound
 	Certificate wire.Digest
@@ -71,10 +73,12 @@ func (e *endReview) Apply(s *State, _ []byte) error {
 	return nil
 }
 
-// getReviewTarget returns the number of acceptances that end the review. Rounds of earlier releases keep theirs.
+// getReviewTarget returns the number of acceptances that end the review at once. Rounds of earlier releases keep theirs.
 func (s *State) getReviewTarget() int {
 	if !s.hasVersion4Rules {
 		return policy.Quorum
+	} else if s.round.hasUnloggedShares() {
+		return unloggedReviewTarget
 	}
 	return reviewTarget
 }

@@ -41,7 +41,9 @@ func (s *Service) removeUnneededShares() {
 // listServedShareSets returns [control.ReplicaStatus.ShareSetIDs].
 func (s *Service) listServedShareSets() []uint64 {
 	setIDs := s.shares.listSetIDs()
-	if len(setIDs) == 0 || new(s.getLog().GetStatus()).ExplainRefusal() != "" {
+	if len(setIDs) == 0 {
+		return nil
+	} else if status := s.getLog().GetStatus(); status.LeaderID == 0 || status.DivertsClients {
 		return nil
 	}
 	return setIDs

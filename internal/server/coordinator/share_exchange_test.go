@@ -196,7 +196,7 @@ func TestMemberGetsNoInboxWithoutALostShare(t *testing.T) {
 		for index := range testReplicaCount {
 			f.expectInbox(index, protocol.Unavailable)
 		}
-		f.acceptDeals(reviewTarget)
+		f.acceptDeals(unloggedReviewTarget)
 		f.expectInbox(preferredIndex, protocol.Closed) // it must go on to confirm and to endorse
 	})
 }
@@ -238,4 +238,28 @@ func TestReviewWithOnlyAQuorumEndsAfterTheOtherSharesAreLogged(t *testing.T) {
 			t.Errorf("the review waits for %s", next.waitingFor)
 		}
 	})
+}
+
+// The loss of a replica must not stall a round that still has a quorum to endorse its manifest.
+func TestFixedDealsSurviveTheLossOfUnloggedSharesAndFortyMembers(t *testing.T) {
+	const lostCount = lattice.CommitteeSize - policy.Quorum
+	for _, acceptedCount := range []int{reviewTarget, lattice.AgreementQuorum + lostCount - 1, lattice.AgreementQuorum + lostCount} {
+		runExchangeFixture(t, func(t *testing.T, f *exchangeFixture) {
+			f.acceptDeals(acceptedCount)
+			isEndExpected := acceptedCount-lostCount >= lattice.AgreementQuorum
+			if phase := f.services[0].getState().round.phase; (phase == protocol.PhaseCertify) != isEndExpected {
+				t.Fatalf("%d acceptances lead to phase %v before the other shares are logged", acceptedCount, phase)
+			} else if isEndExpected {
+				return
+			}
+			p, observed := new(planner), &observations{now: time.Now(), members: memberActivity{dealDownloadCount: 1}}
+			if next := p.chooseReviewEnd(f.services[0].getState(), observed); next.command != nil {
+				t.Fatalf("the planner ends the review with %d acceptances before the other shares are logged", acceptedCount)
+			}
+			time.Sleep(2 * lateShareDelay)
+			if next := p.chooseReviewEnd(f.services[0].getState(), observed); next.command == nil {
+				t.Errorf("with %d acceptances and logged shares, the review waits for %s", acceptedCount, next.waitingFor)
+			}
+		})
+	}
 }

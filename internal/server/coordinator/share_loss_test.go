@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/machine"
 )
 
 // newReferenceState returns a round in which dealer i has sent set i+1 to replica i modulo 3.
@@ -87,7 +91,7 @@ func TestLostSetRestartsTheReviewWithoutAnAccusation(t *testing.T) {
 		t.Fatalf("the loss of a spare set leads to phase %v", r.phase)
 	}
 	drop, fixed := &dropShareSets{inRound{s.bundle.Version}, []uint64{1}}, *s
-	fixed.acceptDeals(t, reviewTarget)
+	fixed.acceptDeals(t, unloggedReviewTarget)
 	expectVerdict(t, &fixed, drop, protocol.Closed)
 
 	expectVerdict(t, s, drop, 0)
@@ -96,4 +100,39 @@ func TestLostSetRestartsTheReviewWithoutAnAccusation(t *testing.T) {
 	}
 	// The same certificate would get no second acceptance from the members.
 	expectVerdict(t, s, &addShareSet{s.newSender(0), shareReference{1, 100}, &s.newDeal(0).Deal}, protocol.Conflict)
+}
+
+// statusLog is a log with a fixed status.
+type statusLog struct {
+	machine.Log
+	status replica.Status
+}
+
+func (l statusLog) GetStatus() replica.Status { return l.status }
+
+func TestLaggingReplicaKeepsItsSetsForLonger(t *testing.T) {
+	for name, test := range map[string]struct {
+		status   replica.Status
+		expected time.Duration
+	}{
+		"lagging":   {replica.Status{LeaderID: 2, Reason: "lagging"}, shareLagTimeout},
+		"no leader": {replica.Status{Reason: "no leader"}, shareLossTimeout},
+		"degraded":  {replica.Status{LeaderID: 2, Serving: true, DivertsClients: true}, shareLossTimeout},
+	} {
+		s, start := newCheckInState(t, 0), time.Now()
+		service := NewService(s.authority, nil, slog.New(slog.DiscardHandler))
+		service.Attach(statusLog{status: test.status})
+		expectVerdict(t, s, &addShareSet{s.newSender(0), shareReference{1, service.shares.addSet(nil)}, nil}, 0)
+		status := control.ReplicaStatus{ID: 1, IsServing: test.status.Serving, ShareSetIDs: service.listServedShareSets()}
+		group := &monitoredGroup{replicas: []monitoredReplica{{status: control.MemberStatus{ReplicaStatus: status}, clock: clockSample{requestTime: start.Add(time.Millisecond)}}}}
+		reports := (&monitor{groups: map[string]*monitoredGroup{control.CoordinatorGroup: group}}).listShareReports()
+		var tracker shareLossTracker
+		age := time.Duration(0)
+		for age < time.Minute && tracker.dropIfLost(s, &observations{now: start.Add(age), shareReports: reports}) == nil {
+			age += pollInterval
+		}
+		if age != test.expected {
+			t.Errorf("%s: the set is dropped after %v, expected %v", name, age, test.expected)
+		}
+	}
 }

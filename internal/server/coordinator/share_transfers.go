@@ -24,7 +24,8 @@ const (
 	dealerStartTime = 1500 * time.Millisecond
 )
 
-// transferTable holds the open and the complete transfers of shares to this replica, in the latest round that had one.
+// transferTable holds each dealer's first transfer of shares to this replica, in the latest round that had one. A stolen key
+// could otherwise repeat transfers that look timely and never end, so that no further member is asked.
 type transferTable struct {
 	mutex     sync.Mutex
 	round     protocol.RoundID
@@ -36,15 +37,16 @@ type shareTransfer struct {
 	size         int
 	receivedSize atomic.Int64
 	duration     atomic.Int64 // zero until it is complete
+	hasFailed    atomic.Bool
 }
 
 // readTransfer fills body from the request, and records the progress.
 func (t *transferTable) readTransfer(ctx context.Context, r *memberRequest, body []byte) error {
 	transfer := &shareTransfer{startTime: time.Now(), size: len(body)}
-	t.setTransfer(r.fromMember, transfer)
+	t.addTransfer(r.fromMember, transfer)
 	for chunk := range slices.Chunk(body, transferChunkSize) {
 		if _, err := r.call.ReadBody(ctx, chunk); err != nil {
-			t.setTransfer(r.fromMember, nil)
+			transfer.hasFailed.Store(true)
 			return err
 		}
 		transfer.receivedSize.Add(int64(len(chunk)))
@@ -53,13 +55,13 @@ func (t *transferTable) readTransfer(ctx context.Context, r *memberRequest, body
 	return nil
 }
 
-func (t *transferTable) setTransfer(sender fromMember, transfer *shareTransfer) {
+func (t *transferTable) addTransfer(sender fromMember, transfer *shareTransfer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if sender.Round > t.round {
 		t.round, t.transfers = sender.Round, [lattice.CommitteeSize]*shareTransfer{}
 	}
-	if sender.Round == t.round {
+	if sender.Round == t.round && t.transfers[sender.MemberIndex] == nil {
 		t.transfers[sender.MemberIndex] = transfer
 	}
 }
@@ -72,7 +74,7 @@ func (t *transferTable) estimateTransfers(cursor protocol.Cursor) (estimates []c
 		return nil
 	}
 	for _, transfer := range &t.transfers {
-		if transfer == nil {
+		if transfer == nil || transfer.hasFailed.Load() {
 			continue
 		}
 		if duration, age := transfer.duration.Load(), time.Since(transfer.startTime); duration > 0 {

@@ -83,12 +83,16 @@ func TestReplicaEstimatesATransferOfShares(t *testing.T) {
 		f := newRelayFixture(t)
 		f.state.round.phase, f.state.round.dealings = protocol.PhaseCheckIn, nil
 		f.publishState()
-		request, size := f.newRequest(protocol.KindShares, nil), f.state.round.membership.GetSharesSize()
-		reader, writer := io.Pipe()
-		request.Body, request.ContentLength = io.NopCloser(io.MultiReader(request.Body, reader)), request.ContentLength+int64(size)
-		go f.mux.ServeHTTP(interruptingWriter{httptest.NewRecorder(), writer}, request)
-		_, _ = io.Copy(writer, bytes.NewReader(make([]byte, size/4))) // the pipe is open
-		time.Sleep(time.Second)
+		startTransfer := func() *io.PipeWriter {
+			request, size := f.newRequest(protocol.KindShares, nil), f.state.round.membership.GetSharesSize()
+			reader, writer := io.Pipe()
+			request.Body, request.ContentLength = io.NopCloser(io.MultiReader(request.Body, reader)), request.ContentLength+int64(size)
+			go f.mux.ServeHTTP(interruptingWriter{httptest.NewRecorder(), writer}, request)
+			_, _ = io.Copy(writer, bytes.NewReader(make([]byte, size/4))) // the pipe is open
+			time.Sleep(time.Second)
+			return writer
+		}
+		writer := startTransfer()
 		estimates := f.service.shareTransfers.estimateTransfers(f.state.getCursor())
 		if len(estimates) != 1 || estimates[0].Duration.Round(time.Second) != 4*time.Second || estimates[0].Remainder.Round(time.Second) != 3*time.Second {
 			t.Errorf("the estimates are %v, expected 3 s of 4 s to remain", estimates)
@@ -97,5 +101,10 @@ func TestReplicaEstimatesATransferOfShares(t *testing.T) {
 		if synctest.Wait(); f.service.shareTransfers.estimateTransfers(f.state.getCursor()) != nil {
 			t.Error("a failed transfer still has an estimate")
 		}
+		writer = startTransfer()
+		if estimates := f.service.shareTransfers.estimateTransfers(f.state.getCursor()); estimates != nil {
+			t.Errorf("a repeated transfer has the estimates %v, with which a stolen key could keep further dealers from being asked", estimates)
+		}
+		_ = writer.Close()
 	})
 }
