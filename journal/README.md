@@ -167,7 +167,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 
 | Subject | Entries |
 |---|---|
-| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md), [kernels and shared buffers](review-of-kernels-and-shared-buffers.md), [the round's flow](review-of-the-round-flow.md), [the meter's guards](review-of-meter-guards.md), [the spool and the readers](review-of-the-spool-and-readers.md), [the history's second format](review-of-the-history.md), [the sealing and check-in rules](review-of-sealing.md), [the operator's fixes](review-of-operator-fixes.md), [the demand's fixes](review-of-demand-fixes.md), [the link's windows](review-of-link-windows.md), [the shares outside the log](review-of-shares.md), [the faster verifier and the authority's copies](review-of-the-verifier-and-authority.md) |
+| Design and protocol | [Design](design-review.md), [protocol](protocol-review.md), [the faster round](round-protocol-review.md), [the servers' later changes](review-of-server-changes.md), [wire specification](wire-specification.md), [sampling, profiles and one commitment](review-of-sampling-profiles-and-proof.md), [the meter's changes](review-of-meter-changes.md), [kernels and shared buffers](review-of-kernels-and-shared-buffers.md), [the round's flow](review-of-the-round-flow.md), [the meter's guards](review-of-meter-guards.md), [the spool and the readers](review-of-the-spool-and-readers.md), [the history's second format](review-of-the-history.md), [the sealing and check-in rules](review-of-sealing.md), [the operator's fixes](review-of-operator-fixes.md), [the demand's fixes](review-of-demand-fixes.md), [the link's windows](review-of-link-windows.md), [the evidence per meter and the failover](review-of-evidence-and-failover.md), [the shares outside the log](review-of-shares.md), [the faster verifier and the authority's copies](review-of-the-verifier-and-authority.md) |
 | Proofs | [Uploads](upload-proof-review.md), [deals](deal-proof-review.md), [counts](count-proof-review.md) |
 | Promises | [With proofs](promise-check-with-proofs.md), [after fixes](promise-check-after-fixes.md), [with batch sums](promise-check-with-batch-sums.md), [with checkpoints](promise-check-with-key-holder-checkpoints.md), [with spread arrivals](promise-check-with-spread-arrivals.md), [with the early seal](promise-check-with-the-early-seal.md), [on real machines](machine-faults.md), [three fixes](fix-check.md), [simulated rounds](round-simulation.md), [the listed limits](review-of-limits.md) |
 | Separate machines | [Three servers](three-servers.md), [a whole fleet](scale.md), [the reference round](round-on-separate-machines.md), [where the time goes](where-the-time-goes.md) |

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -84,6 +85,39 @@ func (s *evidenceSource) isCurrent(now time.Time) bool {
 	return !s.latest.time.IsZero() && now.Before(s.latest.deadline)
 }
 
+// isLive reports whether the latest report is current, and its process has not ended.
+func (s *evidenceSource) isLive(now time.Time) bool {
+	return s.latest.endTime.IsZero() && s.isCurrent(now)
+}
+
+// estimateLostAnonymousCount returns how many anonymous connections of ended or unreachable processes are still expected. No upload can
+// remove one from a last report. Meters choose their replicas at random, so the count of a process that has outlasted them bounds each
+// report's. Without such a process, a whole report counts for [protocol.MaxRetryGap].
+func estimateLostAnonymousCount(sources []*evidenceSource, now time.Time) (count int) {
+	var (
+		lostReports    []evidenceReport
+		survivorCounts []int
+	)
+	for _, source := range sources {
+		lostReports = append(lostReports, source.former...)
+		if !source.isLive(now) {
+			lostReports = append(lostReports, source.latest)
+		} else if !slices.ContainsFunc(source.former, func(report evidenceReport) bool { return !report.time.IsZero() }) {
+			survivorCounts = append(survivorCounts, source.latest.ReconnectedCount-source.latest.ExpiredCount)
+		}
+	}
+	maxCount := math.MaxInt
+	if len(survivorCounts) > 0 {
+		maxCount = slices.Max(survivorCounts)
+	}
+	for _, report := range lostReports {
+		if now.Sub(report.time) < protocol.MaxRetryGap {
+			count += min(report.ReconnectedCount-report.ExpiredCount, maxCount)
+		}
+	}
+	return count
+}
+
 // datedEvidence is a [control.MeterEvidence] on the coordinator's clock.
 type datedEvidence struct {
 	flags control.MeterFlags
@@ -147,14 +181,14 @@ func countEvidence(sources []*evidenceSource, receipts protocol.Bitmap, now time
 		for index := range source.former {
 			addReport(&source.former[index])
 		}
-		// No upload can remove an anonymous connection from the last report of a process.
-		if addReport(&source.latest); source.latest.endTime.IsZero() && source.isCurrent(now) {
-			counts.silentCount += source.latest.ReconnectedCount
+		if addReport(&source.latest); source.isLive(now) {
 			counts.anonymousCount += source.latest.ReconnectedCount
 			counts.expiredCount += source.latest.ExpiredCount
 		}
 		counts.holdTime = max(counts.holdTime, source.holdDeadline.Sub(now))
 	}
+	counts.anonymousCount += estimateLostAnonymousCount(sources, now)
+	counts.silentCount = counts.anonymousCount
 	for _, evidence := range meters {
 		counts.addMeter(evidence)
 	}

@@ -155,6 +155,30 @@ func TestUploadsWaitForReconnectedMeters(t *testing.T) {
 	}
 }
 
+// Each replica reports reconnected meters until it restarts. The new processes know none.
+func TestReconnectedMetersOfEndedProcessesRemainExpected(t *testing.T) {
+	for name, test := range map[string]struct {
+		counts         [2]int
+		restartSeconds [2]float64
+		expected       float64
+	}{
+		"both replicas restart":          {[2]int{3, 3}, [2]float64{2, 2}, 22},
+		"a rolling restart":              {[2]int{3, 3}, [2]float64{2, 3}, 22},
+		"only 0.5% were reconnected":     {[2]int{3, 2}, [2]float64{2, 3}, 6},
+		"the survivor lacks as many":     {[2]int{3, 3}, [2]float64{2, isNeverClosed}, 22},
+		"the survivor's meters are back": {[2]int{300, 2}, [2]float64{2, isNeverClosed}, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkClosingTime(t, findEvidenceClosingTime(0, nil, func(replicaIndex int, seconds float64) (control.UploadEvidence, error) {
+				if uptime := seconds - test.restartSeconds[replicaIndex]; uptime > 0 {
+					return control.UploadEvidence{ProcessID: 2, Uptime: time.Duration(uptime * float64(time.Second))}, nil
+				}
+				return control.UploadEvidence{ProcessID: 1, Uptime: time.Hour, ReconnectedCount: test.counts[replicaIndex]}, nil
+			}), test.expected)
+		})
+	}
+}
+
 // Replica 0 has no meters. It gives err from second 1 on, refuses connections from refusalSeconds on, and starts again at restartSeconds.
 func TestLostEvidenceLengthensTheWait(t *testing.T) {
 	for name, test := range map[string]struct {
