@@ -55,3 +55,6 @@ The rounds of 67 meters took 548 and 512 s. With 40 meters on 280 kbit/s and no 
 | `uneven.toml` with 2,400 and 3,000 meters, second round | 111 | | 13, all on uplinks of 4 kbit/s; 17 in the first round |
 
 The simulated links have no send queue, so these runs do not test the window. More turns withdraw than with the earliest rules: after three rounds, 13 of 120 meters had no receipt yet.
+
+At full size on 32 cores, `narrowband.toml` **missed its limit**: 24.0% of the 3,941 eligible NB-IoT meters got a receipt, where 25% are required. The round took 572 s, of which check-in had 42, and one eligible meter was charged without a receipt.
+The model had predicted that removing the speedup costs three points, but the earlier rules did not run at this size beside it. The change stays, because a meter without a turn spends no budget.
