@@ -171,4 +171,4 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | Proofs | [Uploads](upload-proof-review.md), [deals](deal-proof-review.md), [counts](count-proof-review.md) |
 | Promises | [With proofs](promise-check-with-proofs.md), [after fixes](promise-check-after-fixes.md), [with batch sums](promise-check-with-batch-sums.md), [with checkpoints](promise-check-with-key-holder-checkpoints.md), [with spread arrivals](promise-check-with-spread-arrivals.md), [with the early seal](promise-check-with-the-early-seal.md), [on real machines](machine-faults.md), [three fixes](fix-check.md), [simulated rounds](round-simulation.md), [the listed limits](review-of-limits.md) |
 | Separate machines | [Three servers](three-servers.md), [a whole fleet](scale.md), [the reference round](round-on-separate-machines.md), [where the time goes](where-the-time-goes.md) |
-| The manual | [Deployment](operator-run-through.md), [upgrade](upgrade-run-through.md), [demand and learners](manual-run-through.md) |
+| The manual | [Deployment](operator-run-through.md), [upgrade](upgrade-run-through.md), [demand and learners](manual-run-through.md), [contradictions](contradictions-in-the-manual.md) |
