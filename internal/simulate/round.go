@@ -120,7 +120,7 @@ func (r *round) follow(ctx context.Context) error {
 	r.injector.StartRound(r.number, r.id)
 	r.injector.ObserveProgress(scenario.PhaseModelFetch, 0)
 	r.loadOpenTime, evidence.CheckInEnd, evidence.UploadEnd = time.Now().Add(-r.plan.Elapsed), 0, 0
-	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx, r.id) }); err != nil {
+	if err := r.callLoads(func(_ int, client *load.Client) error { return client.OpenRound(ctx, r.id, r.loadOpenTime) }); err != nil {
 		return err
 	}
 

@@ -11,6 +11,7 @@ import (
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/protocol/wire"
 	"blindcohort/internal/simulate/history"
 )
 
@@ -38,7 +39,7 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 			case exchange == nil:
 			case exchange.Route.HasRecord() && startTimes[record.MeterID].IsZero():
 				startTimes[record.MeterID] = exchange.StartTime
-			case exchange.Route == protocol.RouteCiphertext && exchange.Status == http.StatusOK:
+			case hasUploadReceipt(exchange) && receiptTimes[record.MeterID].IsZero():
 				receiptTimes[record.MeterID] = record.Time
 			}
 			return nil
@@ -70,6 +71,13 @@ func (s shell) checkUploadRate(driverOutput string, maxRate float64) {
 		s.Errorf("receipts_per_s is %.0f, expected %.0f to %.0f by the history", rate, computeCentralRate(receipts, 5), computeCentralRate(receipts, 15))
 	}
 	s.Logf("%d of %d uploads were held, they started at %.0f per second, and receipts_per_s is %.0f", heldCount, len(starts), computeCentralRate(starts, 10), round.ReceiptsPerSecond)
+}
+
+// hasUploadReceipt includes the answer to a repeated record, which carries the receipt if a stall has cost the first answer.
+func hasUploadReceipt(exchange *history.Exchange) bool {
+	var status protocol.UploadStatus
+	return (exchange.Route.HasRecord() || exchange.Route == protocol.RouteCiphertext) && exchange.Status == http.StatusOK && exchange.Error == "" &&
+		wire.Unmarshal(exchange.Response.Data, &status) == nil && status.Receipt != nil
 }
 
 // computeCentralRate divides 80% of the count of the sorted times by their period without trimPercent at each end.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/rpc"
+	"sync"
 	"time"
 
 	"blindcohort/internal/protocol"
@@ -14,10 +15,17 @@ import (
 const serviceName = "LoadV4"
 
 // Client controls one load process. It is safe for concurrent use.
-type Client struct{ rpc *rpc.Client }
+type Client struct {
+	rpc *rpc.Client
+
+	mutex    sync.Mutex
+	openTime time.Time
+	// openDelay is how long after openTime the process started its clock. Machines share no clock, so each poll gives an upper bound.
+	openDelay time.Duration
+}
 
 // NewClient returns a client of the process that serves stream.
-func NewClient(stream io.ReadWriteCloser) *Client { return &Client{rpc.NewClient(stream)} }
+func NewClient(stream io.ReadWriteCloser) *Client { return &Client{rpc: rpc.NewClient(stream)} }
 
 // Close closes the stream, which makes the process exit.
 func (c *Client) Close() error { return c.rpc.Close() }
@@ -51,14 +59,26 @@ func (c *Client) PrepareRound(ctx context.Context, plan RoundPlan) error {
 }
 
 // OpenRound starts the clock of the meters' arrivals in the round that has opened under id.
-func (c *Client) OpenRound(ctx context.Context, id protocol.RoundID) error {
-	return c.send(ctx, "OpenRound", id)
+// The times in the round's result count from openTime, however late the process gets the call.
+func (c *Client) OpenRound(ctx context.Context, id protocol.RoundID, openTime time.Time) error {
+	err := c.send(ctx, "OpenRound", id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.openTime, c.openDelay = openTime, time.Since(openTime)
+	return err
 }
 
 // PollProgress releases the meters of the previous poll's events. It returns at the next event, or
 // after a few milliseconds. Calls must not overlap.
 func (c *Client) PollProgress(ctx context.Context) (*Progress, error) {
-	return call[Progress](ctx, c, "PollProgress", struct{}{})
+	progress, err := call[Progress](ctx, c, "PollProgress", struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.openDelay = min(c.openDelay, time.Since(c.openTime)-progress.Elapsed)
+	return progress, nil
 }
 
 // ReleaseUploads starts each held upload at a uniform time within spread. Call it once per round.
@@ -87,7 +107,16 @@ func (c *Client) EndFault(ctx context.Context, index int) error {
 // FinishRound stops the meters, lets those with an unresolved upload ask for their receipts, and
 // returns the result. The round must have ended.
 func (c *Client) FinishRound(ctx context.Context) (*RoundResult, error) {
-	return call[RoundResult](ctx, c, "FinishRound", struct{}{})
+	result, err := call[RoundResult](ctx, c, "FinishRound", struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range result.Meters {
+		result.Meters[index].shiftTimes(c.openDelay)
+	}
+	return result, nil
 }
 
 // Shutdown completes the process's part of the history.

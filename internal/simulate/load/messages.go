@@ -53,6 +53,7 @@ type RoundPlan struct {
 
 // Progress is the answer to a poll.
 type Progress struct {
+	Elapsed time.Duration // on the process's clock of the round
 	// The counts are of this process's meters, since the round opened.
 	BundleCount, HeldCount, ReceiptCount int
 	// FinishedBadDealerCount counts the bad dealers for which honest deals need not wait any longer.
@@ -124,6 +125,16 @@ type MeterResult struct {
 	UploadSize int   // the ciphertext and its record
 	// These count the attempts of the meter's own code, in all of its roles.
 	RequestCount, ConnectionCount int
+}
+
+// shiftTimes adds delay to the times that count from the round's opening. Those of events that did not occur stay zero.
+func (m *MeterResult) shiftTimes(delay time.Duration) {
+	m.Arrival += delay
+	for _, eventTime := range []*time.Duration{&m.CheckInTime, &m.UploadStart, &m.ReceiptTime} {
+		if *eventTime != 0 {
+			*eventTime += delay
+		}
+	}
 }
 
 // SlotSum is the sum of the receipted plaintexts of one slot.

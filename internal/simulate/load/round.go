@@ -126,6 +126,7 @@ func (r *round) open(id protocol.RoundID) {
 func (r *round) pollProgress() Progress {
 	events := r.events.poll(max(minPollInterval, time.Duration(r.processCount)*time.Second/maxPollsPerSecond))
 	return Progress{
+		Elapsed:      time.Since(r.openTime),
 		BundleCount:  int(r.bundleCount.Load()),
 		HeldCount:    int(r.gate.heldCount.Load()),
 		ReceiptCount: int(r.receiptCount.Load()),

@@ -200,7 +200,7 @@ func (s *session) resolveUpload(ctx context.Context) {
 	if err != nil {
 		s.round.addViolation(s.home.ID, "cannot learn the outcome of its upload: %v", err)
 	} else if receipt != nil {
-		s.measureReceiptWait()
+		s.measureReceiptWait(time.Now())
 		s.acceptReceipt(receipt)
 	}
 }

@@ -59,7 +59,11 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 	if retries.LostReceipt {
 		send = s.wrapLosingReceipt(send)
 	}
-	response, err := s.sendRequest(ctx, request, send)
+	var responseTime time.Time // precedes the wait for the history's writer
+	response, err := s.sendRequest(ctx, request, func(ctx context.Context, request *client.Request) (client.Response, error) {
+		defer func() { responseTime = time.Now() }()
+		return send(ctx, request)
+	})
 	if request.Route == protocol.RouteCiphertext && s.completionTime.IsZero() && s.transfer.sentSize > bodySize {
 		s.completionTime, s.outageStartCount = s.transfer.lastWriteTime, s.home.outageStartCount.Load()
 		s.hasRebooted = false
@@ -71,8 +75,8 @@ func (s *session) interceptUpload(ctx context.Context, request *client.Request, 
 		s.hasSeenReceipt = true
 		s.round.receiptCount.Add(1)
 		s.awaitsResult.Store(s.home.lastVersion <= s.round.id) // after a reboot, the next bundle can precede the receipt
-		s.updateResult(func(result *MeterResult) { result.ReceiptTime = time.Since(s.round.openTime) })
-		s.measureReceiptWait()
+		s.updateResult(func(result *MeterResult) { result.ReceiptTime = responseTime.Sub(s.round.openTime) })
+		s.measureReceiptWait(responseTime)
 		s.endReservation()
 		if retries.Conflicting && s.upload.ciphertext != nil {
 			s.startSideUpload(ctx, history.PurposeConflicting, request.Address, s.newConflictingUpload())
@@ -202,10 +206,10 @@ func (s *session) startSideUpload(ctx context.Context, purpose history.Purpose, 
 }
 
 // measureReceiptWait is called when the meter first holds its receipt.
-func (s *session) measureReceiptWait() {
+func (s *session) measureReceiptWait(receiptTime time.Time) {
 	if !s.completionTime.IsZero() && !s.hasRebooted && !s.hasDroppedOut.Load() &&
 		s.home.outageCount.Load() == 0 && s.home.outageStartCount.Load() == s.outageStartCount {
-		s.updateResult(func(result *MeterResult) { result.ReceiptWait = time.Since(s.completionTime) })
+		s.updateResult(func(result *MeterResult) { result.ReceiptWait = receiptTime.Sub(s.completionTime) })
 	}
 }
 
