@@ -47,7 +47,7 @@ func (s operatorShell) expectSuccess(commandLine string, expectedTexts ...string
 	s.t.Helper()
 	output, err := s.execute(commandLine)
 	if err != nil {
-		s.t.Fatalf("%s: %v", commandLine, err)
+		s.t.Fatalf("%s: %v; it printed:\n%s", commandLine, err, output)
 	}
 	s.expectTexts(commandLine, output, expectedTexts)
 	return output

@@ -31,5 +31,6 @@ func TestPendingReplacementOfADeadReplicaCausesNoOutage(t *testing.T) {
 			return nil
 		}))
 	}
-	s.expectSuccess("status", "replica 4 is replacing replica 1")
+	// Parallel tests can starve this process for longer than the default timeout.
+	s.expectSuccess("status --timeout 1m", "replica 4 is replacing replica 1")
 }
