@@ -50,8 +50,8 @@ and a fleet that exceeds the servers' connections, whose meters sleep during the
 | The changelog said that `max_connection_count = 6000` restores a shard's former memory limit of 0.9 GiB. By the code's formula it gives 1.14 | It names settings that do |
 | The steps did not mention the open-file limit, or that old meters log errors until they are upgraded | Added |
 | The manual's example put two shards on three machines, while `plan` asked for one | The example has one, and the manual has a section on [server machines](../docs/operations.md#server-machines) |
-| Against old servers, `status` names the version for each replica, but then advises to start or bootstrap them | Open |
-| Directly after `operator wait` had succeeded, `status` showed an outage of the shard, because the leader's last poll was older | Open. The next `status` was right |
+| Against old servers, `status` names the version for each replica, but then advises to start or bootstrap them | [Fixed](bugs/remedy-for-older-servers.md) |
+| Directly after `operator wait` had succeeded, `status` showed an outage of the shard, because the leader's last poll was older | [Fixed](bugs/status-showed-an-ended-outage.md) |
 
 ## From 7ec67bb to 711883f, after the change of the meters' requests and the servers' witnesses
 

@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -73,21 +75,33 @@ func (c *Client) probeAddresses(ctx context.Context, addresses []string) []contr
 
 // WaitUntilHealthy returns once every replica of every group says that it is serving. It asks them
 // directly, because the coordinator's observation of a replica may predate its restart. It also waits until the
-// status lists every loss of state that a replica knows of.
+// status shows that, and lists every loss of state that a replica knows of.
 func (c *Client) WaitUntilHealthy(ctx context.Context) error {
+	healthyTimes := map[string]time.Time{} // since when the probes of each address have succeeded, by the replica's clock
 	_, err := c.waitForReport(ctx, 0, func(report *overview.Report) error {
+		observations := overview.ListReplicas(report.Status)
 		var addresses []string
-		for _, group := range report.Groups {
-			for _, member := range group.Replicas {
-				addresses = append(addresses, member.PeerAddress)
-			}
+		for _, member := range observations {
+			addresses = append(addresses, member.PeerAddress)
 		}
+		var failure error
 		for _, member := range c.probeAddresses(ctx, addresses) {
 			if err := checkReplicaHealth(report, member); err != nil {
-				return err
+				failure = cmp.Or(failure, err)
+				delete(healthyTimes, member.PeerAddress)
+			} else if since, ok := healthyTimes[member.PeerAddress]; !ok || member.Time.Before(since) {
+				healthyTimes[member.PeerAddress] = member.Time
 			}
 		}
-		return nil
+		for _, observed := range observations {
+			if failure == nil && (!observed.IsServing || observed.Time.Before(healthyTimes[observed.PeerAddress])) {
+				failure = fmt.Errorf("the replica at %s is serving, but the coordinator's leader has not observed that", observed.PeerAddress)
+			}
+		}
+		if failure == nil && len(report.Outages) > 0 {
+			return errors.New(report.Outages[0])
+		}
+		return failure
 	})
 	return err
 }

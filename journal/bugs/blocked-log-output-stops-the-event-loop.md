@@ -8,7 +8,7 @@ With the log on another file system, the replica refused requests and every roun
 
 **Fix.** `LogWriter` passes each line to a goroutine and waits for it for 100 ms. If the output takes longer, later lines are queued without
 waiting until it has caught up. The queue keeps the newest 1 MiB, and a warning counts the dropped lines. The command flushes the queue after the
-listeners have closed, without a timeout, so a server with a blocked output still exits only when the output responds or it is killed.
+listeners have closed, at first without a timeout, which [prevented the exit](blocked-log-output-prevented-the-exit.md).
 
 Two simpler changes were rejected. Refusing requests before logging that fact helps only a follower that logs nothing else first. A writer that never
 waits loses the last lines before a panic or a kill, even on a healthy disk.

@@ -13,6 +13,9 @@ import (
 // maxQueuedLogSize bounds the bytes that wait for a blocked output.
 const maxQueuedLogSize = 1 << 20
 
+// flushTimeout is how long [Writer.Flush] waits. A server that has failed waits twice, within the 30 s that its systemd unit allows.
+const flushTimeout = 10 * time.Second
+
 // Writer is the output of one log handler. A write to an idle output waits for up to its timeout. While a line is being
 // written, later ones are queued without waiting. A crash loses the queued lines, and the oldest beyond [maxQueuedLogSize] are dropped.
 type Writer struct {
@@ -60,13 +63,17 @@ func (w *Writer) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// Flush waits, without a timeout, until the output has taken all queued lines.
+// Flush waits until the output has taken all queued lines, or for [flushTimeout], so that a blocked output cannot prevent an exit.
 func (w *Writer) Flush() {
 	w.mutex.Lock()
 	drained := w.drained
 	w.mutex.Unlock()
-	if drained != nil {
-		<-drained
+	if drained == nil {
+		return
+	}
+	select {
+	case <-drained:
+	case <-time.After(flushTimeout):
 	}
 }
 

@@ -42,7 +42,7 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lineSize, droppedCount = 1024, 7
 		startTime := time.Now()
-		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
+		output := &delayedOutput{readyTime: startTime.Add(flushTimeout / 2)}
 		writer := New(output, logWriteTimeout, slog.New(slog.NewJSONHandler(output, nil)))
 		var lines []string
 		for index := range 1 + droppedCount + maxQueuedLogSize/lineSize {
@@ -65,7 +65,7 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 func TestLogWriterWithoutTimeoutNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
+		output := &delayedOutput{readyTime: startTime.Add(flushTimeout / 2)}
 		writer := New(output, 0, nil)
 		_, _ = fmt.Fprint(writer, "line") // never fails
 		if elapsed := time.Since(startTime); elapsed != 0 {
@@ -74,5 +74,17 @@ func TestLogWriterWithoutTimeoutNeverWaits(t *testing.T) {
 		if writer.Flush(); !slices.Equal(output.lines, []string{"line"}) {
 			t.Errorf("the output is %q, expected the line", output.lines)
 		}
+	})
+}
+
+func TestFlushOfABlockedOutputTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		writer := New(&delayedOutput{readyTime: startTime.Add(time.Hour)}, 0, nil)
+		_, _ = fmt.Fprint(writer, "line") // never fails
+		if writer.Flush(); time.Since(startTime) != flushTimeout {
+			t.Errorf("Flush took %v, expected %v", time.Since(startTime), flushTimeout)
+		}
+		time.Sleep(time.Hour) // for the blocked write
 	})
 }
