@@ -24,13 +24,16 @@ const (
 	fleetGapSigmas, groupGapSigmas = 2, 4
 )
 
-// gaps holds the fraction of each segment's hours that precede a home's first reading, and then the fraction that it lacks after that.
-// Kept apart, they show whether the homes that lack the latest days are those that lack the earliest.
-type gaps [2 * segmentCount]float64
+// The three parts of [gaps] start at 0, omittedOffset and imputedOffset.
+const omittedOffset, imputedOffset, gapCount = segmentCount, 2 * segmentCount, 3 * segmentCount
 
-// dayGaps holds two gaps for each of basis.days: the share of a group's homes whose readings start later, and the share of the others
-// that lack the day.
-type dayGaps struct{ initial, later []float64 }
+// gaps holds the fractions of each segment's hours that precede a home's first day, that its projection omits after that, and that it has imputed.
+// Kept apart, the first two show whether the homes that lack the latest days are those that lack the earliest.
+type gaps [gapCount]float64
+
+// dayGaps holds three gaps for each of basis.days: the share of a group's homes whose readings start later, the share of the others
+// that lack the day, and the share of all homes that have started and omit it.
+type dayGaps struct{ initial, later, omitted []float64 }
 
 // findSegment returns the segment of an index into b.days.
 func (b *basis) findSegment(dayIndex int) int { return dayIndex * segmentCount / len(b.days) }
@@ -91,16 +94,16 @@ func (s *gapSum) computeMean(segment int) (gap, noiseSigma float64) {
 
 // listDayGaps spreads the gaps of the segments over their days. See [basis.interpolateGaps] for rampFraction.
 func (b *basis) listDayGaps(groupGaps *gaps, rampFraction float64) dayGaps {
-	initial, later := slices.Clone(groupGaps[:segmentCount]), make([]float64, segmentCount)
+	initial, later, omitted := slices.Clone(groupGaps[:omittedOffset]), make([]float64, segmentCount), groupGaps[omittedOffset:imputedOffset]
 	var laterGap float64
 	for segment, initialGap := range slices.Backward(initial) {
 		if initialGap <= maxGap { // The quotient of an unmeasured segment is mostly noise.
-			laterGap = min(groupGaps[segmentCount+segment]/(1-initialGap), 1)
+			laterGap = min((omitted[segment]+groupGaps[imputedOffset+segment])/(1-initialGap), 1)
 		}
 		later[segment] = laterGap
 	}
 	initial = append(initial, 0) // Every history starts before the period ends.
-	return dayGaps{b.interpolateGaps(initial, rampFraction), b.interpolateGaps(later, rampFraction)}
+	return dayGaps{b.interpolateGaps(initial, rampFraction), b.interpolateGaps(later, rampFraction), b.interpolateGaps(omitted, rampFraction)}
 }
 
 // interpolateGaps returns the gap of each of b.days, beyond the gap that all days have. A segment whose gap lies between those of

@@ -115,43 +115,30 @@ func (l *Learner) ComputeUpdate(ctx context.Context, input learner.Input) (learn
 func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotIndex int) error {
 	var (
 		group, b          = f.getGroup(slotIndex), f.basis
-		design            = b.newDesign()
+		fit               homeFit
 		deviation, fitted coefficients
 		homeProbes        probes
-		homeGaps          gaps
-		segmentSizes      [segmentCount]float64
-		firstGapIndex     int // of the half of homeGaps that counts a missing hour
 	)
-	defer func() { deviation, fitted, homeProbes = coefficients{}, coefficients{}, probes{} }()
-	for index := range b.days {
-		day, segment := findDay(home, b.days[index].date), b.findSegment(index)
-		segmentSizes[segment] += hourCount
-		if design.isDayMissing[index] = !slices.ContainsFunc(day, features.IsPlausible); !design.isDayMissing[index] {
-			firstGapIndex = segmentCount
-		}
-		for hour := range hourCount {
-			if regressors := &b.regressors[index][hour]; day != nil && features.IsPlausible(day[hour]) {
-				deviation[hour].addScaled(regressors, float64(day[hour])-regressors.computeDot(&group.profile[hour]))
-			} else {
-				design.removeHour(index, hour)
-				homeGaps[firstGapIndex+segment]++
-			}
-		}
-	}
-	dayCount := len(b.days) - slices.Max(design.missingCounts[:])
+	defer func() { fit, deviation, fitted, homeProbes = homeFit{}, coefficients{}, coefficients{}, probes{} }()
+	fit.addReadings(b, home, &group.profile)
+	dayCount := len(b.days) - slices.Max(fit.design.missingCounts[:])
 	if dayCount < minHomeDayCount {
 		return fmt.Errorf("%w: %d days from %s to %s, expected at least %d at each hour", ErrNoReadings, dayCount, f.GetFirstDay(), f.LastDay, minHomeDayCount)
 	}
-	weights := design.computeWeights()
-	for hour := range deviation {
-		factor := design.factorizeGram(hour)
-		factor.solveLower(&deviation[hour])
-		fitted[hour].addScaled(&deviation[hour], 1/float64(design.countDays(hour)))
-		for column, weight := range weights {
-			deviation[hour][column] = weight * fitted[hour][column]
+	fit.solveRegression()
+	design, isOmitted := b.newDesign(), fit.listOmittedDays()
+	for index := range isOmitted {
+		if isOmitted[index] {
+			design.removeDay(index)
 		}
-		factor.solveUpper(&fitted[hour])
 	}
+	if design.countDays(0) < minHomeDayCount || b.omitsWeekday(isOmitted) {
+		return fmt.Errorf("%w: they determine %d whole days from %s to %s, expected at least %d, with a Saturday, a Sunday and a working day",
+			ErrNoReadings, design.countDays(0), f.GetFirstDay(), f.LastDay, minHomeDayCount)
+	}
+	var homeProjector projector
+	homeProjector.addHomes(design, 1)
+	deviation, fitted = homeProjector.projectProfile(&fit.deviation), fit.deviation
 	fitted.addScaled(&group.profile, 1)
 	for index := range b.days {
 		var residualSum float64
@@ -161,13 +148,13 @@ func (f *fitter) encodeProfile(values []float32, home *readings.Hourly, slotInde
 			}
 		}
 		// The fit has taken regressorCount degrees of freedom from the residuals.
-		homeProbes.addDay(index, weights[heatingIndex]*residualSum/math.Sqrt(float64(dayCount*(dayCount-regressorCount))))
+		homeProbes.addDay(index, homeProjector.responseWeight*residualSum/math.Sqrt(float64(dayCount*(dayCount-regressorCount))))
 	}
 	deviation.scaleResponses(responseScale)
 	deviation.scaleComponent(&group.scaledProjection, sizeScale)
 	remainingShare := profileShare
-	for index, missingCount := range homeGaps {
-		value := gapAmplitude * missingCount / segmentSizes[index%segmentCount]
+	for index, gap := range fit.countGaps(isOmitted) {
+		value := gapAmplitude * gap
 		values[gapOffset+index] = float32(value)
 		remainingShare -= value * value
 	}

@@ -23,7 +23,7 @@ const (
 	// ValueCount is the length of an upload: the coefficients by hour, the quality metrics, the [gaps], and the [probes].
 	ValueCount  = probeOffset + probeCount
 	gapOffset   = coefficientCount + metricCount
-	probeOffset = gapOffset + 2*segmentCount
+	probeOffset = gapOffset + gapCount
 
 	// DefaultDayCount covers all seasons. It is also the most days that homes fit.
 	DefaultDayCount = 365

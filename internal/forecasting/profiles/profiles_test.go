@@ -135,7 +135,7 @@ func TestDescriptionStatesTheNoiseOfItsShape(t *testing.T) {
 }
 
 func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
-	const noiseSigma, trialCount = 0.5, 100
+	const noiseSigma, trialCount = 0.5, 1000
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	home := f.fleet.Generate(synthetic.Home{MeterID: 1, Profile: synthetic.StorageHeater}, 0, 365)
 	first := f.addRound(home)
@@ -157,7 +157,7 @@ func TestForecastStatesTheNoiseOfALaterRound(t *testing.T) {
 			statedVariance += g.computeNoiseVariance(hour, &regressors[hour])
 		}
 	}
-	expectNear(t, "the ratio of the squared error to the stated variance", squaredError/statedVariance, 1, 0.08)
+	expectNear(t, "the ratio of the squared error to the stated variance", squaredError/statedVariance, 1, 0.04)
 }
 
 func TestQualityIsThatOfTheLatestForecasts(t *testing.T) {

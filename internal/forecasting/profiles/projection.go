@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// A home uploads the projection of its load on regressors that are orthonormal over its own days. It therefore extrapolates
-// nothing and shrinks nothing: a response that its days do not show contributes nothing. The projection is a linear function of
+// A home uploads the projection of its load on regressors that are orthonormal over the days that it has read or imputed. It therefore
+// shrinks nothing: a response that its days do not show contributes nothing. The projection is a linear function of
 // the profile, whose matrix depends only on the public weather and on the days. The estimate derives the mean of those matrices from
 // the group's gaps, and solves for the profile once. journal/profiles-of-short-histories.md has the alternatives.
 
@@ -17,11 +17,10 @@ type design struct {
 	// missingGrams sums the outer products of the regressors of the readings that missingCounts counts.
 	missingGrams  [hourCount]matrix
 	missingCounts [hourCount]int
-	isDayMissing  []bool
 }
 
 func (b *basis) newDesign() *design {
-	return &design{basis: b, isDayMissing: make([]bool, len(b.days))}
+	return &design{basis: b}
 }
 
 // removeHour marks one hour of basis.days[dayIndex] as missing.
@@ -31,7 +30,6 @@ func (d *design) removeHour(dayIndex, hour int) {
 }
 
 func (d *design) removeDay(dayIndex int) {
-	d.isDayMissing[dayIndex] = true
 	for hour := range hourCount {
 		d.removeHour(dayIndex, hour)
 	}
@@ -59,11 +57,7 @@ func (d *design) factorizeGram(hour int) matrix {
 // its responses, so they weigh less; smaller weights would amplify the privacy noise in a fleet of short histories.
 // The constant is the home's own mean, and has the weight 1.
 func (d *design) computeWeights() vector {
-	firstIndex, endIndex := max(slices.Index(d.isDayMissing, false), 0), len(d.isDayMissing)
-	for endIndex > firstIndex+1 && d.isDayMissing[endIndex-1] {
-		endIndex--
-	}
-	fraction := float64(endIndex-firstIndex) / float64(len(d.isDayMissing))
+	fraction := float64(d.countDays(0)) / float64(len(d.basis.days))
 	weights := newConstantVector(math.Sqrt(math.Sqrt(fraction)))
 	for column := seasonIndex; column < regressorCount; column++ {
 		weights[column] = math.Sqrt(fraction)
@@ -80,22 +74,35 @@ type projector struct {
 	responseWeight float64
 }
 
-// newProjector takes the later gaps for those of homes whose readings start with the median home's.
+// newProjector takes the omitted days for those of homes whose readings start with the median home's. The homes that omit all
+// of the median home's days have ended before it, so they count as starting with the period.
 func (b *basis) newProjector(gaps dayGaps) *projector {
-	p, median := new(projector), b.newDesign()
+	p, median, endedShare := new(projector), b.newDesign(), 1.0
 	p.addNestedGaps(b.newDesign(), gaps.initial)
-	later := slices.Clone(gaps.later)
 	for index, gap := range gaps.initial {
 		if gap > maxGap {
 			median.removeDay(index)
-			later[index] = 0
+		} else {
+			endedShare = min(endedShare, gaps.omitted[index])
 		}
 	}
-	if slices.Max(later) > 0 {
-		p.addHomes(median, -1)
-		p.addNestedGaps(median, later)
+	endedGaps, medianGaps := make([]float64, len(b.days)), make([]float64, len(b.days))
+	for index, gap := range gaps.omitted {
+		if endedGaps[index] = min(gap, endedShare); gaps.initial[index] <= maxGap {
+			medianGaps[index] = gap - endedShare
+		}
 	}
+	p.moveHomes(b.newDesign(), endedGaps)
+	p.moveHomes(median, medianGaps)
 	return p
+}
+
+// moveHomes replaces homes that have the design d by homes that also lack the days of gaps. It changes d.
+func (p *projector) moveHomes(d *design, gaps []float64) {
+	if slices.Max(gaps) > 0 {
+		p.addHomes(d, -1)
+		p.addNestedGaps(d, gaps)
+	}
 }
 
 // addNestedGaps adds a group's homes, which lack the days that d lacks and those of gaps. It changes d. It assumes that a home
