@@ -63,6 +63,8 @@ type daemon struct {
 	health  *healthReporter
 	saved   protocol.RoundID // the round of the last receipt written
 	listed  protocol.RoundID // the last charged round whose outcome is saved
+	// The last rounds whose records this process has tried to write. A write that fails at the directory's sync leaves its record.
+	attemptedReceiptRound, attemptedOutcomeRound protocol.RoundID
 
 	hasLearnerError atomic.Bool // in the last call of CheckLearner
 }

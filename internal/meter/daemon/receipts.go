@@ -31,7 +31,8 @@ func (d *daemon) recordUpload(ledger meter.Ledger) error {
 		d.logOutcome(outcome, ledger.SpentRho)
 	}
 	outcomes, _ := loadOutcomes(d.StateDirectory) // a damaged list starts again
-	if lacksCharge(outcomes, result) {
+	if lacksCharge(outcomes, result) || d.attemptedOutcomeRound == result.Round {
+		d.attemptedOutcomeRound = result.Round
 		if err := saveOutcome(d.StateDirectory, outcome); err != nil {
 			return fmt.Errorf("save the outcome of round %v: %w", result.Round, err)
 		}
@@ -52,12 +53,15 @@ func (d *daemon) saveReceipt(receipt *protocol.Receipt) (isCreated bool, err err
 	path := filepath.Join(directory, receipt.Round.String()+".receipt")
 	if stored, _ := os.ReadFile(path); bytes.Equal(stored, content) { // an unreadable file is replaced
 		err = vfs.OS.SyncDirectory(directory) // its writer may have been killed before the sync
-	} else if err = errors.Join(vfs.OS.MakeDirectory(directory), vfs.WriteFileAtomic(vfs.OS, path, content)); err == nil {
-		isCreated = true
+	} else {
+		d.attemptedReceiptRound = receipt.Round
+		err = errors.Join(vfs.OS.MakeDirectory(directory), vfs.WriteFileAtomic(vfs.OS, path, content))
+	}
+	if err != nil {
+		return false, err
+	}
+	if d.saved, isCreated = receipt.Round, d.attemptedReceiptRound == receipt.Round; isCreated {
 		d.Logger.Info("receipt saved", "path", path)
 	}
-	if err == nil {
-		d.saved = receipt.Round
-	}
-	return isCreated, err
+	return isCreated, nil
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -105,5 +107,40 @@ func TestReceiptIsLoggedOnceWithItsStep(t *testing.T) {
 			}
 		}
 		releasedtest.Check(t, os.Remove(filepath.Join(options.StateDirectory, outcomesName)))
+	}
+}
+
+// failingSyncFS fails the next sync of directory.
+type failingSyncFS struct {
+	vfs.FS
+	directory string
+}
+
+func (f *failingSyncFS) SyncDirectory(path string) error {
+	if path == f.directory {
+		f.directory = ""
+		return syscall.EIO
+	}
+	return f.FS.SyncDirectory(path)
+}
+
+// The sync follows the rename, so the next call finds the record.
+func TestOutcomeIsLoggedOnceAfterAFailedDirectorySync(t *testing.T) {
+	round, original := protocol.NewRoundID(1, 9), vfs.OS
+	t.Cleanup(func() { vfs.OS = original })
+	for directory, receipt := range map[string]*protocol.Receipt{receiptsName: {Round: round}, ".": nil} {
+		var log bytes.Buffer
+		d := &daemon{Options: &Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&log, nil))}, windows: new(windows)}
+		vfs.OS = &failingSyncFS{original, filepath.Join(d.StateDirectory, directory)}
+		ledger := meter.Ledger{LastRound: round, Receipt: receipt}
+		if err := d.recordUpload(ledger); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("recordUpload returned %v, expected the error of the sync of %q", err, directory)
+		}
+		for range 2 {
+			releasedtest.Check(t, d.recordUpload(ledger))
+		}
+		if outcomes, err := loadOutcomes(d.StateDirectory); len(outcomes) != 1 || strings.Count(log.String(), "round done") != 1 {
+			t.Errorf("after a failed sync of %q, outcomes are %v with error %v and the log is %q; expected one outcome and one `round done`", directory, outcomes, err, &log)
+		}
 	}
 }
