@@ -65,6 +65,7 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	roundCount := command.Flags().Int("rounds", 0, "pause again after this many further training rounds; 0 resumes only a measurement (default: never)")
+	endsMeasurement := command.Flags().Bool("end-measurement", false, "resume training although that ends a measurement which \"operator measure\" could continue")
 	command.RunE = connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, _ []string) error {
 		remainingRoundCount, message := control.Unlimited, "Training is resumed."
 		if command.Flags().Changed("rounds") {
@@ -75,6 +76,11 @@ func newResumeCommand(connection *operatorConnection) *cobra.Command {
 				return program.PrintIfDone(command, err, "The measurement is resumed. Training is paused.")
 			}
 			remainingRoundCount, message = *roundCount, fmt.Sprintf("Training is resumed. Rounds until it pauses again: %d.", *roundCount)
+		}
+		if !*endsMeasurement {
+			if err := client.CheckMeasurementEnded(ctx); err != nil {
+				return err
+			}
 		}
 		err := client.CallCoordinator(ctx, func(coordinator control.Group) error { return coordinator.AllowRounds(ctx, remainingRoundCount) })
 		return program.PrintIfDone(command, err, "%s", message)

@@ -58,6 +58,15 @@ func (c *Client) StartMeasurement(ctx context.Context, options MeasureOptions) e
 	})
 }
 
+// CheckMeasurementEnded returns an error if a training round would end a measurement that can still continue.
+func (c *Client) CheckMeasurementEnded(ctx context.Context) error {
+	report, err := c.GetReport(ctx)
+	if err == nil && report.Measurement != nil && report.Measurement.IsInterrupted {
+		return errors.New("training is not resumed: " + control.InterruptedMeasurementRemedy)
+	}
+	return err
+}
+
 // newRequest refuses a new measurement that cannot be right. The coordinator refuses other parameters for one that continues.
 func (o MeasureOptions) newRequest(status *control.Status, backup *control.Backup, publicData []byte, now time.Time) (*control.MeasurementRequest, error) {
 	forecaster, err := models.ParseParameters(status.Policy.Recipe.Model)

@@ -32,7 +32,7 @@ const (
 	// DefaultMeanLoadKW suits a fleet in which some homes heat with electricity.
 	DefaultMeanLoadKW = 0.7
 	// DefaultRoundCount is the number of rounds after which the estimate hardly improves.
-	DefaultRoundCount = 4
+	DefaultRoundCount = measurement.DefaultRoundCount
 
 	// storedDayCount is the number of days of readings that a meter keeps.
 	storedDayCount = 400

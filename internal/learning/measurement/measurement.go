@@ -21,6 +21,8 @@ const (
 	FormatVersion = 2
 	// MinInterval separates two uploads of one home. It is less than a year, so that the date of a yearly measurement may vary.
 	MinInterval = 330 * 24 * time.Hour
+	// DefaultRoundCount is the limit of a record whose request or format has none.
+	DefaultRoundCount = 4
 	// MaxRoundCount limits the rounds of a record.
 	MaxRoundCount = 8
 	// MaxValueCount limits a record, which meters download, to 2 MiB.

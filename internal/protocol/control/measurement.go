@@ -23,6 +23,10 @@ const ExhaustedMeasurementReason = "the measurement is complete"
 // NoProfileBudgetRemedy explains why a task without profile_years permits no measurement.
 const NoProfileBudgetRemedy = "the task reserves no budget for load profiles: plan one with --profile-years, sign it with `blindcohort authority task` and publish it"
 
+// InterruptedMeasurementRemedy explains the choice that [MeasurementStatus.IsInterrupted] leaves the operator.
+const InterruptedMeasurementRemedy = "`blindcohort operator measure` continues the stopped measurement. A training round would end it, and the other homes " +
+	"would stay unmeasured for 330 days; to accept that, run `blindcohort operator resume --rounds 1 --end-measurement`"
+
 // MeasurementRequest starts a measurement, or continues the last one if that is recent and has results or an open round. It
 // must then have the same Record.Parameters.
 type MeasurementRequest struct {
@@ -56,6 +60,8 @@ type MeasurementStatus struct {
 	ReceiptCount int `json:"receipt_count"`
 	// PlannedRoundCount is 0 unless further rounds are due.
 	PlannedRoundCount int `json:"planned_round_count"`
+	// IsInterrupted means that the measurement has stopped early, and can continue until a training round changes its groups.
+	IsInterrupted bool `json:"interrupted"`
 	// LostReceiptCount is the number of uploads in rounds that have failed.
 	LostReceiptCount int `json:"lost_receipt_count"`
 	// Results describes the latest measurement that has released a group, which may be an earlier one. It is nil if none has.

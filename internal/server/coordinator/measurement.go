@@ -55,19 +55,36 @@ func (m *measurementState) encodeActive() []byte {
 	return m.getLast().EncodeForMeters()
 }
 
-func (m *measurementState) newStatus(models *optimizer.State) *control.MeasurementStatus {
+func (s *State) newMeasurementStatus(now time.Time) *control.MeasurementStatus {
+	m := &s.measurement
 	last := m.getLast()
 	if last == nil {
 		return nil
 	}
 	status := &control.MeasurementStatus{
 		StartUnix: last.StartUnix, RoundCount: len(last.Rounds), ReceiptCount: last.CountReceipts(), PlannedRoundCount: m.plannedRoundCount,
-		LostReceiptCount: last.Progress.LostReceiptCount,
+		LostReceiptCount: last.Progress.LostReceiptCount, IsInterrupted: s.isMeasurementInterrupted(now),
 	}
 	if latest, err := measurement.FindLatest(m.records); err == nil {
-		status.Results = &control.MeasurementResults{StartUnix: latest.StartUnix, RoundCount: len(latest.Rounds), HasEarlierGroups: !control.HasGroups(latest, models)}
+		status.Results = &control.MeasurementResults{StartUnix: latest.StartUnix, RoundCount: len(latest.Rounds), HasEarlierGroups: !control.HasGroups(latest, s.optimizer)}
 	}
 	return status
+}
+
+// isMeasurementInterrupted returns [control.MeasurementStatus.IsInterrupted]. A measurement without results can start again at any
+// time, and complete training changes no group.
+func (s *State) isMeasurementInterrupted(now time.Time) bool {
+	last := s.measurement.getLast()
+	if last == nil || s.measurement.isActive() || s.checkTaskPermits(last) != nil || int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount {
+		return false
+	}
+	roundCount, hasResults := len(last.Rounds), last.HasResults()
+	if s.round.phase != protocol.PhaseIdle && s.bundle.IsMeasurement() {
+		roundCount, hasResults = roundCount+1, true
+	}
+	return hasResults && roundCount < cmp.Or(last.Progress.RoundLimit, measurement.DefaultRoundCount) && s.hasUnmeasuredRoster(last) &&
+		!strings.HasPrefix(s.getLastSummary().Reason, control.ExhaustedMeasurementReason) &&
+		last.IsCurrent(now) && last.BudgetEpoch == s.task.Policy.BudgetEpoch && control.HasGroups(last, s.optimizer)
 }
 
 // hasOutdatedMeasurement reports whether the bundle must be published again before a round opens.

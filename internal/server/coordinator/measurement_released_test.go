@@ -26,7 +26,7 @@ func TestReleasedActiveMeasurementContinues(t *testing.T) {
 	s := restoreReleasedMeasurement(t, "active.snapshot")
 	expectMeasuredRounds(t, s.newBackup(), 2, 1)
 	if !s.measurement.isActive() || s.hasOutdatedMeasurement() || s.plots.RoundCount != 2 || s.plots.Plots[0].Lines[0].Values[1] != 1 {
-		t.Fatalf("the status is %+v and the plots are %+v, expected an active measurement with its bundle, and the earlier one's plots", s.measurement.newStatus(s.optimizer), s.plots)
+		t.Fatalf("the status is %+v and the plots are %+v, expected an active measurement with its bundle, and the earlier one's plots", s.newMeasurementStatus(time.Now()), s.plots)
 	}
 	requireNoError((&setRemainingRoundCount{}).Apply(s, nil))
 	request := control.MeasurementRequest{Record: *s.measurement.getLast(), RoundCount: 4}

@@ -262,6 +262,47 @@ func TestMeasurementContinuesOnlyWithItsGroupsAndRestartsOnlyAfterAYear(t *testi
 	expectMeasuredRounds(t, f.runMeasurementRound(), 2, 1)
 }
 
+func TestOnlyAMeasurementThatTrainingWouldEndIsInterrupted(t *testing.T) {
+	t.Parallel()
+	runRound := func(f *operatorFixture) { f.runMeasurementRound() }
+	for name, test := range map[string]struct {
+		roundCount    int
+		beforePause   func(*operatorFixture)
+		isInterrupted bool
+	}{
+		"no round":            {2, func(*operatorFixture) {}, false},
+		"an open first round": {2, (*operatorFixture).openNextRound, true},
+		"an open last round":  {1, (*operatorFixture).openNextRound, false},
+		"one of two rounds":   {2, runRound, true},
+		"all rounds":          {1, runRound, false},
+		"no homes left": {2, func(f *operatorFixture) {
+			runRound(f)
+			f.abandonForSmallRoster(0, measuredReceiptCount)
+			f.abandonForSmallRoster(0, measuredReceiptCount)
+		}, false},
+		"other models": {2, func(f *operatorFixture) {
+			runRound(f)
+			f.publishChanges(control.TaskChange{Task: f.signProfileTask(3), DiscardModels: true})
+		}, false},
+	} {
+		f := newMeasurableFixture(t)
+		requireNoError(f.startMeasurementAt(time.Now(), test.roundCount))
+		test.beforePause(f)
+		if f.getStatus().Measurement.IsInterrupted {
+			t.Errorf("%s: the measurement is interrupted before the pause", name)
+		}
+		requireNoError(f.AllowRounds(t.Context(), 0))
+		state := f.service.getState()
+		reason := state.findOpeningBlockingReason(time.Now())
+		if actual := f.getStatus().Measurement.IsInterrupted; actual != test.isInterrupted || strings.Contains(reason, "operator measure") != test.isInterrupted {
+			t.Errorf("%s: IsInterrupted is %v, expected %v; the next round waits for %q", name, actual, test.isInterrupted, reason)
+		}
+		if state.isMeasurementInterrupted(time.Now().AddDate(1, 0, 0)) {
+			t.Errorf("%s: the measurement is still interrupted after a year", name)
+		}
+	}
+}
+
 func TestRestoreAddsLostMeasurementsAndRemovesNone(t *testing.T) {
 	t.Parallel()
 	f := newMeasurableFixture(t)

@@ -15,6 +15,9 @@ func (r *Report) DescribeMeasurement() string {
 		return fmt.Sprintf("%d of at most %d measurement rounds are complete, with %d uploads", m.RoundCount, m.PlannedRoundCount, m.ReceiptCount)
 	case m != nil && r.IsMeasurementRound:
 		return fmt.Sprintf("measurement round %d is open, and no further one is due", m.RoundCount+1)
+	case m != nil && m.IsInterrupted:
+		return fmt.Sprintf("the measurement of %s has stopped early, with %d uploads (rounds: %d); `blindcohort operator measure` continues it",
+			formatUnixDate(m.StartUnix), m.ReceiptCount, m.RoundCount)
 	case m != nil && m.Results != nil && m.Results.StartUnix == m.StartUnix:
 		return fmt.Sprintf("measured on %s, with %d uploads (rounds: %d)%s", formatUnixDate(m.StartUnix), m.ReceiptCount, m.RoundCount, describeEarlierGroups(m.Results))
 	case m != nil:

@@ -193,3 +193,28 @@ func (s operatorShell) checkDemandForecast(commandLine string, homeKWh []float32
 	s.expectFailure(commandLine+" --total "+totalPath, "its last day, "+formatMeasuredDay(59), "no value for the 60 minutes from "+formatMeasuredDay(59))
 	s.expectFailure(commandLine+" --date "+formatMeasuredDay(60), "no complete day "+formatMeasuredDay(60))
 }
+
+func TestResumeEndsAStoppedMeasurementOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	s := newOperatorShell(t, clustertest.Options{MeterCount: 2 * measuredRosterSize, EditRequest: func(request *policy.Request) {
+		request.MinRosterSize, request.MaxParticipations, request.ProfileYears, request.FleetSize = measuredRosterSize, 2, 1, 2*measuredRosterSize
+	}})
+	ctx := s.NewContext()
+	measureErrors := make(chan error, 1)
+	go func() {
+		_, err := s.execute("operator measure --timeout 5m --allow-untrained --allow-no-weather")
+		measureErrors <- err
+	}()
+	_, err := s.WaitForStatus(ctx, func(status *control.Status) bool { return status.Phase == protocol.PhaseCheckIn.String() })
+	s.Check(err)
+	s.expectSuccess("operator pause")
+	s.expectFailure("operator resume --rounds 1", "`blindcohort operator measure ", "--end-measurement")
+	if count := s.getReport().RemainingRoundCount; count != 0 {
+		t.Errorf("the allowance is %d after the refusal, expected 0", count)
+	}
+	s.expectSuccess("operator resume --rounds 1 --end-measurement")
+	s.expectSuccess("operator abandon")
+	if err := <-measureErrors; err == nil || !strings.Contains(err.Error(), "without releasing a group") {
+		t.Errorf("`operator measure` has the error %v, expected the end of the measurement", err)
+	}
+}
