@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -81,6 +82,52 @@ func TestDeclinedSnapshotKeepsTheLogUntilTheNextRequest(t *testing.T) {
 	c.kill(s)
 	c.start(s)
 	c.requireAcknowledgedKeys(c.servers...)
+}
+
+func TestEmptyVotersRecoverWhileALearnerWaitsForADeclinedSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, emptyCount := range []int{1, 2} {
+		c := startCluster(t, 3, func(config *replica.Config) {
+			if state, ok := config.StateMachine.(*keySet); ok {
+				state.declinesSnapshot.Store(true)
+			}
+		})
+		c.proposeManyWithRetries(c.servers[0], 8, 100)
+		learner := c.addServer()
+		voters, survivor := c.servers[:3], c.servers[0]
+		c.start(learner)
+		ctx, cancel := context.WithCancel(c.newContext())
+		var requests sync.WaitGroup
+		requests.Go(func() {
+			_ = retryWhileUnavailable(ctx, func(ctx context.Context) error {
+				return survivor.node.Load().ReplaceMember(ctx, voters[1].ID, learner.Member)
+			})
+		})
+		for _, s := range voters {
+			c.waitUntil("the snapshot for the learner is declined", func() bool { return s.state.declineCount.Load() > 0 })
+		}
+		cancel()
+		requests.Wait()
+
+		emptied := voters[len(voters)-emptyCount:]
+		for _, s := range emptied {
+			c.kill(s)
+		}
+		for _, s := range emptied {
+			c.requireNoError(os.RemoveAll(s.directory))
+			c.start(s)
+		}
+		c.waitUntilServing(voters...)
+
+		for _, s := range voters {
+			s.state.declinesSnapshot.Store(false)
+			s.node.Load().RequestSnapshot()
+		}
+		c.waitUntilServing(learner)
+		if emptyCount == 1 { // otherwise the keys that survivor lacked are lost
+			c.requireAcknowledgedKeys(learner)
+		}
+	}
 }
 
 func TestCloseHandsOverTheLeadership(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"blindcohort/internal/protocol/wire"
@@ -244,9 +245,20 @@ func (c *Core) FinishTask(result TaskResult) {
 func (c *Core) FinishSnapshot(snapshot Snapshot) {
 	c.applier.isSnapshotPending = false
 	if snapshot.Index > c.snapshot.Index {
+		c.retryWithheldSnapshots()
 		c.snapshot = snapshot
 		c.snapshot.Data = nil
 		c.compactLog()
+	}
+}
+
+// retryWithheldSnapshots ends the wait of the members that c.snapshot does not list. Only they wait for the next snapshot,
+// because the state machine may decline that until it has applied a command, which the other members must commit.
+func (c *Core) retryWithheldSnapshots() {
+	for _, member := range c.membership.Members {
+		if c.raft != nil && !c.snapshot.Membership.HasMember(member.ID) {
+			c.raft.ReportSnapshot(member.ID, raft.SnapshotFailure)
+		}
 	}
 }
 

@@ -140,10 +140,4 @@ func (s raftStorage) FirstIndex() (uint64, error) { return s.core.log.getBaseInd
 
 func (s raftStorage) LastIndex() (uint64, error) { return s.core.log.getLast().Index, nil }
 
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	// A learner ignores a snapshot that does not list it. A newer one is being taken.
-	if s.core.isSnapshotOutdated() {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
-	return s.core.snapshot.toRaft(), nil
-}
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.core.snapshot.toRaft(), nil }

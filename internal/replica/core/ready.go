@@ -173,6 +173,8 @@ func (c *Core) sendRaftMessage(raftMessage *raftpb.Message) {
 		message.Leader = c.newLeaderState(message.To)
 	case message.Kind == KindAppend && !c.recordAppend(&message):
 		c.attachEntries(&message, len(raftMessage.GetEntries()))
+	case message.Kind == KindSnapshot && !c.snapshot.Membership.HasMember(message.To):
+		return // the recipient would ignore it; see [Core.retryWithheldSnapshots]
 	case message.Kind == KindSnapshot:
 		message.Snapshot = new(c.snapshot)
 	}
