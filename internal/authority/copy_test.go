@@ -108,6 +108,26 @@ func TestRecoveryAdmitsNoOutgrownFleetToTheOtherCopysPolicy(t *testing.T) {
 	}
 }
 
+func TestRecoveryAdmitsTheCopysEnrollmentsUnlessTheyHaveOutgrownThePolicy(t *testing.T) {
+	const countedCount = 1500
+	for addedCount, expectedRefusingCount := range map[int]int{0: 0, 200: 0, countedCount + 1: 2*countedCount + 1 - 10} {
+		original, older := newRegistryWithCopy(t)
+		requests := newRequests(10, countedCount-10+addedCount)
+		mustSucceed(original.Enroll(slices.Clone(requests[:countedCount-10])))
+		published := startTask(original)
+		credentials := mustSucceed(older.Enroll(requests))
+		mustSucceed(older.RecoverTask(published, false))
+		task := mustSucceed(older.GetCurrentTask())
+		releasedtest.Check(t, protocol.CheckTaskPublication(published, task))
+		if count := mustSucceed(older.CountRefusingMeters(task)); count != expectedRefusingCount || (task.CheckEnrollment(&credentials[0]) != nil) != (count > 0) {
+			t.Errorf("with %d further meters, %d refuse the task, expected %d", addedCount, count, expectedRefusingCount)
+		}
+		if hasNewSeed := task.Policy.Seed != published.Policy.Seed; hasNewSeed != (addedCount == 200) {
+			t.Errorf("with %d further meters, hasNewSeed is %v", addedCount, hasNewSeed)
+		}
+	}
+}
+
 func TestCopyRevokesANameUnderAnUnpublishedKeyring(t *testing.T) {
 	for _, lostNames := range [][]string{{"other"}, {"operator"}, {"operator", "other", "operator"}} {
 		synctest.Test(t, func(t *testing.T) {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 
 	"blindcohort/internal/protocol/policy"
 )
@@ -44,6 +45,16 @@ func (s *taskState) selectMinRevocationSequence(enrollments enrollmentList, firs
 		return max(s.revocations.Sequence+1, fleetSequence)
 	}
 	return s.revocations.Sequence
+}
+
+// excludesProtectedMeters reports whether enrollments that had outgrown a copy's policy demand a higher list number than that of
+// the recovered one, which they have not outgrown. countedCount is the number of enrollments that the recovered task has counted.
+func (s *taskState) excludesProtectedMeters(enrollments enrollmentList, countedCount int) bool {
+	isExcluded := func(e Enrollment) bool {
+		return !s.precedesEnrollment(e.firstSequence) && e.minRevocationSequence > s.revocations.Sequence
+	}
+	return slices.ContainsFunc(enrollments, isExcluded) && len(enrollments) <= 2*countedCount &&
+		s.checkPopulation(s.countPopulation(enrollments, s.pilotMeters), enrollments) == nil
 }
 
 // recordFleet raises the list number to that of all enrollments, and states their counts in the chain.

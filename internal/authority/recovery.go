@@ -50,7 +50,7 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 		err = errors.Join(restrictionErr, previous.checkRetirementsKept(r.GetTrust().GetKeyring(), next.trust.GetKeyring()))
 	}
 	if err == nil {
-		err = r.renumberPolicy(&state, next.trust.GetKeyring(), previous.policy, &signed.Policy)
+		err = r.renumberPolicy(&state, next.trust.GetKeyring(), previous.policy, signed)
 	}
 	if err == nil {
 		_, err = next.SignTask(state.newTask())
@@ -65,9 +65,9 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 }
 
 // renumberPolicy makes the policy of state a new task's, unless it can already replace own, which may be nil, and
-// recovered, and no retired receipt key covers it. The policy must protect the meters that then accept it.
-func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, own, recovered *policy.Policy) error {
-	minSequence := keyring.GetLastRetiredSequence() + 1
+// that of signed, no retired receipt key covers it, and it excludes no meter needlessly. The policy must protect the meters that then accept it.
+func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, own *policy.Policy, signed *policy.Task) error {
+	recovered, minSequence := &signed.Policy, keyring.GetLastRetiredSequence()+1
 	for _, predecessor := range []*policy.Policy{own, recovered} {
 		if predecessor != nil && predecessor.ComputeDigest() != state.policy.ComputeDigest() {
 			minSequence = max(minSequence, predecessor.Sequence+1)
@@ -76,6 +76,9 @@ func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, o
 	var enrollments enrollmentList
 	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
 		return err
+	}
+	if state.excludesProtectedMeters(enrollments, signed.Chain.MergeSummaries(recovered.BudgetEpoch).EnrolledCount) {
+		minSequence = max(minSequence, state.policy.Sequence+1) // its seed must be later than their keys
 	}
 	admitted := enrollments
 	if state.policy.Sequence < minSequence {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/policy"
 )
 
@@ -42,6 +43,19 @@ func (r *Registry) CountPopulation(pilotMeters policy.MeterRanges) (policy.Popul
 		return policy.Population{}, err
 	}
 	return tasks.countPopulation(enrollments, pilotMeters), nil
+}
+
+// CountRefusingMeters counts the unrevoked meters in the scope of task that refuse it because of their enrollment.
+func (r *Registry) CountRefusingMeters(task *policy.Task) (count int, err error) {
+	var enrollments enrollmentList
+	err = r.loadState(enrollmentsFileName, &enrollments)
+	for _, e := range enrollments {
+		credential := identity.Credential{MeterID: e.MeterID, FirstSequence: e.firstSequence, MinRevocationSequence: e.minRevocationSequence}
+		if task.PilotMeters.Admits(e.MeterID) && !task.Revocations.Contains(e.MeterID) && task.CheckEnrollment(&credential) != nil {
+			count++
+		}
+	}
+	return count, err
 }
 
 // CheckCapacity returns an error if rounds under p are likely to stall for lack of meters. Such a

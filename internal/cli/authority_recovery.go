@@ -70,6 +70,12 @@ keyring, and the next "authority task" needs --override-lost-tasks.`,
 		if err != nil { // only after a trust file
 			return fmt.Errorf("the keyring is recorded, but needs a new task: %w", err)
 		}
+		if count, err := registry.CountRefusingMeters(task); err != nil {
+			return err
+		} else if count > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "%d enrolled meters refuse task %d, which was signed for a smaller fleet. They take part once "+
+				"you sign a task for the whole fleet with `authority task`, and publish it.\n", count, task.Policy.Sequence)
+		}
 		return a.writeSignedTask(command, registry, path, task)
 	})
 	return command
