@@ -12,7 +12,7 @@ import (
 )
 
 // RouteShares is a route of the coordinator, for its other replicas. It returns the [protocol.Sealed] shares of a [ShareSelection],
-// if the replica has received that set from its dealer. The other members' entries are empty.
+// from the replica's memory or from the replica that has received that set. The other members' entries are empty.
 const RouteShares protocol.Route = "GET /shares/{set}/{remainder}/{modulus}"
 
 // shareStallTimeout is how long a replica may send no byte of its shares.

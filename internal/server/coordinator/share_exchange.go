@@ -56,7 +56,7 @@ func (s *Service) serveShares(ctx context.Context, call *httpapi.Call) error {
 	}
 	set := s.shares.getSet(setID)
 	if set == nil {
-		return protocol.Errorf(protocol.NotFound, "the replica does not have set %d of shares", setID)
+		return s.relayShares(ctx, call, control.ShareSelection{SetID: setID, Remainder: remainder, Modulus: modulus})
 	}
 	selected := make(protocol.Sealed, len(set))
 	for index := remainder; index < len(set); index += max(modulus, 1) {
@@ -65,17 +65,50 @@ func (s *Service) serveShares(ctx context.Context, call *httpapi.Call) error {
 	return call.WriteMessageUntil(ctx, &selected)
 }
 
-// startShareCopy returns the copy of the part of a set that has the member's share.
+// relayShares answers with a copy from the set's replica, which the caller cannot reach.
+func (s *Service) relayShares(ctx context.Context, call *httpapi.Call, selection control.ShareSelection) error {
+	state := s.getState()
+	for _, reference := range state.round.listShareReferences() {
+		if reference.SetID == selection.SetID && reference.ReplicaID != s.getLog().GetStatus().ID && selection.Modulus == len(state.coordinator) {
+			shares, err := s.startShareCopy(state.coordinator, reference, selection.Remainder).waitForShares(ctx)
+			if err != nil {
+				return protocol.Errorf(protocol.Unavailable, "the replica cannot copy set %d of shares: %v", selection.SetID, err)
+			}
+			return call.WriteMessageUntil(ctx, &shares)
+		}
+	}
+	return protocol.Errorf(protocol.NotFound, "the replica does not have set %d of shares", selection.SetID)
+}
+
+// startShareCopy returns the copy of the part of a set that has the member's share. Two followers may have no link to each other, but
+// each replica that serves has one to the leader.
 func (s *Service) startShareCopy(replicas []replica.Member, reference shareReference, memberIndex int) *shareCopy {
 	modulus := max(len(replicas), 1)
 	selection := control.ShareSelection{SetID: reference.SetID, Remainder: memberIndex % modulus, Modulus: modulus}
-	return s.shares.startCopy(selection, func(ctx context.Context) (protocol.Sealed, error) {
-		index := findReplicaIndex(replicas, reference.ReplicaID)
+	fetchShares := func(ctx context.Context, replicaID uint64) (protocol.Sealed, error) {
+		index := findReplicaIndex(replicas, replicaID)
 		if index < 0 {
-			return nil, fmt.Errorf("replica %d is not a member of the coordinator", reference.ReplicaID)
+			return nil, fmt.Errorf("replica %d is not a member of the coordinator", replicaID)
 		}
 		return s.peers.NewGroup(replicas[index].PeerAddress).GetShares(ctx, selection)
+	}
+	return s.shares.startCopy(selection, func(ctx context.Context) (protocol.Sealed, error) {
+		shares, err := fetchShares(ctx, reference.ReplicaID)
+		status := s.getLog().GetStatus()
+		if err == nil || protocol.GetCode(err) == protocol.NotFound || slices.Contains([]uint64{0, status.ID, reference.ReplicaID}, status.LeaderID) {
+			return shares, err
+		}
+		return fetchShares(ctx, status.LeaderID)
 	})
+}
+
+func (c *shareCopy) waitForShares(ctx context.Context) (protocol.Sealed, error) {
+	select {
+	case <-c.done:
+		return c.shares, c.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func findReplicaIndex(replicas []replica.Member, replicaID uint64) int {
@@ -101,18 +134,14 @@ func (s *Service) collectInbox(ctx context.Context, state *State, memberIndex in
 		if pending == nil {
 			continue
 		}
-		select {
-		case <-pending.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
 		dealerIndex := inbox[index].Deal.DealerIndex
-		if pending.err != nil {
-			return nil, fmt.Errorf("shares of dealer %d: %w", dealerIndex, pending.err)
-		} else if len(pending.shares) != lattice.CommitteeSize || len(pending.shares[memberIndex]) == 0 {
+		shares, err := pending.waitForShares(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("shares of dealer %d: %w", dealerIndex, err)
+		} else if len(shares) != lattice.CommitteeSize || len(shares[memberIndex]) == 0 {
 			return nil, fmt.Errorf("the copy of the shares of dealer %d lacks that of member %d", dealerIndex, memberIndex)
 		}
-		inbox[index].Shares[0] = pending.shares[memberIndex]
+		inbox[index].Shares[0] = shares[memberIndex]
 	}
 	return inbox, nil
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,10 @@ type exchangeLog struct {
 	id      uint64
 }
 
-func (l exchangeLog) GetStatus() replica.Status   { return replica.Status{ID: l.id, Serving: true} }
+func (l exchangeLog) GetStatus() replica.Status {
+	return replica.Status{ID: l.id, LeaderID: 1, Serving: true}
+}
+
 func (exchangeLog) Barrier(context.Context) error { return nil }
 
 // Propose commits the command also if ctx is done, but then returns before that.
@@ -84,6 +88,11 @@ func newTestShare(dealerIndex, memberIndex int) []byte {
 }
 
 func runExchangeFixture(t *testing.T, run func(*testing.T, *exchangeFixture)) {
+	runPartitionedExchangeFixture(t, false, run)
+}
+
+// runPartitionedExchangeFixture drops the connection attempts between the followers if areFollowersSeparated.
+func runPartitionedExchangeFixture(t *testing.T, areFollowersSeparated bool, run func(*testing.T, *exchangeFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		issuer, err := authority.New()
 		requireNoError(err)
@@ -92,12 +101,19 @@ func runExchangeFixture(t *testing.T, run func(*testing.T, *exchangeFixture)) {
 		node, err := identity.ParseNode(certificate, issuer.GetTrust())
 		requireNoError(err)
 		f, networks := &exchangeFixture{relayFixture: newRelayFixture(t)}, map[string]*nettest.Network{}
-		peers := control.NewClient(issuer.GetTrust().NewClientTLS(), func(ctx context.Context, address string) (net.Conn, error) {
-			return networks[address].Dial(ctx, address)
-		})
-		defer peers.Close()
 		for index := range testReplicaCount {
 			member, network := replica.Member{ID: uint64(index + 1), PeerAddress: fmt.Sprintf("coordinator.invalid:%d", index+1)}, nettest.NewNetwork(0)
+			peers := control.NewClient(issuer.GetTrust().NewClientTLS(), func(ctx context.Context, address string) (net.Conn, error) {
+				if areFollowersSeparated && index > 0 && address != f.state.coordinator[0].PeerAddress {
+					select {
+					case <-ctx.Done():
+					case <-t.Context().Done():
+					}
+					return nil, os.ErrDeadlineExceeded
+				}
+				return networks[address].Dial(ctx, address)
+			})
+			defer peers.Close()
 			service, mux := NewService(f.state.authority, peers, slog.New(slog.DiscardHandler)), http.NewServeMux()
 			service.Attach(exchangeLog{fixture: f, id: member.ID})
 			route := httpapi.NewRouter(mux)
@@ -183,6 +199,18 @@ func TestReplicasCopyEachShareOnceBeforeTheReview(t *testing.T) {
 			t.Errorf("the log has %d bytes, expected less than one share of %d bytes per dealer", f.loggedSize, shareSize)
 		}
 		for index := range testReplicaCount {
+			f.expectInbox(index, http.StatusOK)
+		}
+	})
+}
+
+// The members may be unable to reach the leader, which is then the only replica with a link to all others.
+func TestSeparatedFollowersCopySharesThroughTheLeader(t *testing.T) {
+	runPartitionedExchangeFixture(t, true, func(t *testing.T, f *exchangeFixture) {
+		for index, service := range f.services {
+			if _, err := service.collectInbox(t.Context(), service.getState(), testMemberIndex); err != nil {
+				t.Fatalf("replica %d cannot collect the shares: %v", index, err)
+			}
 			f.expectInbox(index, http.StatusOK)
 		}
 	})
