@@ -85,7 +85,7 @@ func TestLostSetRestartsTheReviewWithoutAnAccusation(t *testing.T) {
 		expectVerdict(t, s, s.newDeal(index), 0)
 	}
 	r.phase, r.key = protocol.PhaseReview, new(protocol.RoundKey)
-	s.acceptDeals(t, reviewTarget-1)
+	s.acceptDeals(t, unloggedReviewTarget-1)
 	expectVerdict(t, s, &dropShareSets{inRound{s.bundle.Version}, []uint64{maxShareSetCount}}, 0)
 	if r.phase != protocol.PhaseReview {
 		t.Fatalf("the loss of a spare set leads to phase %v", r.phase)
