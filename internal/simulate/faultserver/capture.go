@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
+	"blindcohort/internal/platform/sendqueue"
 	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server"
 )
@@ -54,6 +56,23 @@ func (c *capture) Accept() (net.Conn, error) {
 	}
 }
 
+// SyscallConn implements [syscall.Conn], through which the server sets the options that its connections inherit.
+func (c *capture) SyscallConn() (syscall.RawConn, error) {
+	return sendqueue.GetRawConnection(c.Listener)
+}
+
+// capturedConn is the server's end of a relay. It has the socket and the address of the client's connection, as in a run without a capture.
+type capturedConn struct {
+	net.Conn
+	raw net.Conn
+}
+
+func (c *capturedConn) SyscallConn() (syscall.RawConn, error) {
+	return sendqueue.GetRawConnection(c.raw)
+}
+func (c *capturedConn) SetLinger(seconds int) error { return sendqueue.SetLinger(c.raw, seconds) }
+func (c *capturedConn) RemoteAddr() net.Addr        { return c.raw.RemoteAddr() }
+
 func (c *capture) acceptConnections() {
 	defer close(c.failed)
 	for index := 0; ; index++ {
@@ -91,7 +110,7 @@ func (c *capture) relayConnection(raw net.Conn, index int) {
 		innerConfig.NextProtos = []string{state.NegotiatedProtocol}
 	}
 	select {
-	case c.accepted <- far:
+	case c.accepted <- &capturedConn{far, raw}:
 	case <-c.failed:
 		return
 	}
