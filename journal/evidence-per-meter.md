@@ -76,4 +76,4 @@ With dropped packets and 600 meters, before that last change, none was lost when
 ## What is left
 
 Meters that were deferred with their receipts still give no evidence of a long absence. The share of the connected meters that fall silent could estimate its size, but weak uplinks at the end of a phase would then
-hold it for minutes. Holding a sample of the finished meters on their connections would measure it. Neither was built.
+hold it for minutes. Holding a sample of the finished meters on their connections would measure it. [The key holders](bugs/absence-without-socket-evidence.md) have since become that sample.

@@ -7,7 +7,7 @@
 **Cause.** The quiet period followed only the meters without an upload, so it shrank the later a fault began.
 
 **Fix.** While over 0.5% of the roster are pending or silent, meters that have uploaded and are unreachable count as missing. [The review](../review-of-sealing.md#a-long-absence-that-starts-late) has the design and two failed attempts.
-Meters that were deferred with their receipts remain an [open bug](../../docs/known-issues.md#open-bugs).
+Meters that were deferred with their receipts were [covered later](absence-without-socket-evidence.md).
 
 **Test.** `TestLongAbsenceFromTheMiddleOfTheUploadsEndsBeforeTheSeal`, `TestReturnOfUnreachableMetersLeavesTheOthersTimeToRedial` and `httpapi/unreachable_test.go`.
 

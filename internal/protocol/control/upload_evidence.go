@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type UploadEvidence struct {
 	// ReconnectedCount is the number of connections that have had the round key, but neither a check-in nor a record. It is at most the number
 	// of meters that have signed a record on such a connection. ExpiredCount of them have been silent for [protocol.MaxRetryGap].
 	ReconnectedCount, ExpiredCount int
+	// MissingTicketHolderIDs has the applicants for the committee that have no upload.
+	MissingTicketHolderIDs []identity.MeterID
 }
 
 // Code implements [wire.Message].
@@ -28,6 +31,7 @@ func (e *UploadEvidence) Code(c *wire.Codec) {
 	wire.List(c, &e.Meters)
 	c.Int(&e.ReconnectedCount)
 	c.Int(&e.ExpiredCount)
+	wire.List(c, &e.MissingTicketHolderIDs)
 }
 
 // MeterFlags describes the connection on which a replica last saw a meter.

@@ -74,6 +74,8 @@ func (c *evidenceCollector) addCounts(shards *shardTotals, state *State, now tim
 		for _, member := range group.Replicas {
 			if source := c.shards[index][member.PeerAddress]; member.IsServing && (source == nil || !source.isCurrent(now)) {
 				shards.pending.uploadCount += unknownCounts.uploadCount
+			} else if member.IsServing && member.IsLeader { // a follower may trail the uploads
+				shards.missingTicketHolderIDs = append(shards.missingTicketHolderIDs, source.latest.MissingTicketHolderIDs...)
 			}
 		}
 	}

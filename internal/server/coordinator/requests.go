@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/server/httpapi"
 )
@@ -47,7 +49,20 @@ func (t *requestTable) countDealDownloads() int {
 	return len(members)
 }
 
+// listPresentMembers returns the members that have asked for a checkpoint within [protocol.SilenceTimeout].
+func (t *requestTable) listPresentMembers() (members protocol.Bitmap) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range lattice.CommitteeSize {
+		if slot := t.slots[requestKey{index, protocol.KindCheckpoint}]; slot != nil && time.Since(slot.startTime) < protocol.SilenceTimeout {
+			members = members.Add(index)
+		}
+	}
+	return members
+}
+
 type requestSlot struct {
+	startTime    time.Time           // of the newest request
 	running      chan struct{}       // holds one element while a request runs
 	cancelNewest *context.CancelFunc // nil once that request has ended, because its context refers to its connection
 }
@@ -83,7 +98,7 @@ func (t *requestTable) replaceNewest(key requestKey, cancel *context.CancelFunc)
 	if slot.cancelNewest != nil {
 		(*slot.cancelNewest)()
 	}
-	slot.cancelNewest = cancel
+	slot.cancelNewest, slot.startTime = cancel, time.Now()
 	return slot.running
 }
 

@@ -107,11 +107,3 @@ func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing
 		}
 	}
 }
-
-// A quarter of the roster is away, but over half of those meters were deferred with their receipts, so the quiet period is 80 s.
-func TestKnownIssueAbsentMetersThatWereDeferredWithAReceiptAreNotCounted(t *testing.T) {
-	test := absence{meterCount: 110, duration: 100 * time.Second, othersTime: 2 * absenceStart, hasEvidence: true}
-	if lostCount := countLostMeters(t, test); lostCount != test.meterCount {
-		t.Errorf("%d of %d absent meters lack a receipt, expected the known loss of all", lostCount, test.meterCount)
-	}
-}

@@ -30,6 +30,8 @@ type absence struct {
 	hasEvidence  bool          // a replica counts the meters as pending until they time out, and then as silent
 	// finishedCount is the number of further absent meters, which have their receipts. With hasEvidence, they are unreachable from the end of their polls.
 	finishedCount int
+	// absentMemberCount key holders with an upload are absent too.
+	absentMemberCount int
 }
 
 const absenceStart = 2 * time.Second
@@ -114,7 +116,7 @@ func countLostMeters(t *testing.T, test absence) (lostCount int) {
 				_, _ = session.Send(ctx, client.Request{Route: protocol.RouteRecord, Arguments: []any{1}}) // ends with ctx
 			})
 		}
-		s, p := newPhaseState(protocol.PhaseUpload), new(planner)
+		s, p := newStateWithMembers(), new(planner)
 		for ; ; time.Sleep(pollInterval) {
 			age := time.Since(start)
 			observed := &observations{now: time.Now(), roundAge: age, phaseAge: age, hasComparedShard: true}
@@ -129,6 +131,9 @@ func countLostMeters(t *testing.T, test absence) (lostCount int) {
 				if age >= absenceStart+client.MinWait+protocol.SilenceTimeout && age < absenceStart+test.duration {
 					observed.shards.pending.unreachableCount = test.finishedCount
 				}
+			}
+			if observed.members.presentMembers = listMembersFrom(0); age >= absenceStart+protocol.SilenceTimeout && age < absenceStart+test.duration {
+				observed.members.presentMembers = listMembersFrom(test.absentMemberCount)
 			}
 			if next := p.chooseTransition(s, observed).command; next != nil {
 				if _, isSealed := next.(*closeUpload); !isSealed {

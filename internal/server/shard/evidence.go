@@ -3,7 +3,9 @@ package shard
 import (
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
 )
 
 // ListUploadEvidence returns the evidence of the meters without an upload in round: those of checkIns, and those that have signed a record here.
@@ -26,4 +28,21 @@ func (s *Service) ListUploadEvidence(round protocol.RoundID, checkIns []httpapi.
 		return nil
 	})
 	return meters
+}
+
+// ListMissingTicketHolders returns the meters that have a ticket and no upload in round.
+func (s *Service) ListMissingTicketHolders(round protocol.RoundID) []identity.MeterID {
+	return machine.Query(s.machine, func(state *State) []identity.MeterID { return state.listMissingTicketHolders(round) })
+}
+
+func (s *State) listMissingTicketHolders(round protocol.RoundID) (meterIDs []identity.MeterID) {
+	if s.getCursor().Round != round {
+		return nil
+	}
+	for index := range s.tickets {
+		if meterID := s.tickets[index].Vote.Credential.MeterID; !s.receiptBitmap.Contains(s.rosterIndexes[meterID]) {
+			meterIDs = append(meterIDs, meterID)
+		}
+	}
+	return meterIDs
 }

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"blindcohort/internal/protocol"
+)
+
+// This file detects a long absence of many meters, of which few may lack an upload. The key holders are a random sample of the roster, and poll the
+// coordinator throughout the uploads. Only a recent request shows that one is present, so no deferral, restart or proxy can hide an absence.
+// journal/bugs/absence-without-socket-evidence.md has the options and the measurements.
+
+const (
+	// memberPollInterval limits the hold of a key holder's request for the next checkpoint. It is present for [protocol.SilenceTimeout] after each.
+	memberPollInterval = protocol.SilenceTimeout / 2
+	// longAbsenceFraction of the roster has a quiet period of 100 s if it lacks uploads. It also separates the sample of an absent quarter from that of dropouts.
+	longAbsenceFraction = 0.13
+	// maxAbsenceTime covers an absence of 100 s, and the retries after it.
+	maxAbsenceTime = 100*time.Second + protocol.MaxRetryGap
+)
+
+// memberSample holds the counts of key holders in the uploads.
+type memberSample struct {
+	// uploadedCount have an upload and were active when the uploads opened, or later. absentCount of them have no recent request.
+	uploadedCount, absentCount int
+	missingCount               int // of those without an upload
+}
+
+func (r *roundState) countMemberSample(observed *observations) (sample memberSample) {
+	for index := range r.committee.Tickets {
+		meterID := r.committee.Tickets[index].Vote.Credential.MeterID
+		isOwnVote := func(vote protocol.Vote) bool { return vote.Credential.MeterID == meterID }
+		if slices.Contains(observed.shards.missingTicketHolderIDs, meterID) {
+			sample.missingCount++
+		} else if r.chain.members[index].sequence > 0 || slices.ContainsFunc(r.key.Confirmations, isOwnVote) {
+			if sample.uploadedCount++; !observed.members.presentMembers.Contains(index) {
+				sample.absentCount++
+			}
+		}
+	}
+	return sample
+}
+
+// computeAbsenceHold returns for how long an absence of key holders holds the uploads. They can return before the charged meters have redialed,
+// so that is the time for which it has stopped the uploads, up to [protocol.MaxRetryGap]. A loss of key holders alone holds nothing.
+func (p *planner) computeAbsenceHold(sample memberSample, missingCount, rosterSize int) time.Duration {
+	age, absentCount := p.clock.PhaseAge, (rosterSize-missingCount)*sample.absentCount/max(sample.uploadedCount, 1)
+	if absentCount == 0 || float64(missingCount+absentCount) <= longAbsenceFraction*float64(rosterSize) ||
+		float64(missingCount-sample.missingCount) <= maxIgnoredFraction*float64(rosterSize) {
+		p.uploads.presenceAge = age
+		return 0
+	}
+	absenceTime := age - max(p.uploads.presenceAge, p.clock.ArrivalAge)
+	return min(absenceTime+pollInterval, protocol.MaxRetryGap, maxAbsenceTime-absenceTime)
+}
+
+// describeAbsence returns a suffix for [transition.waitingFor], which is empty while uploads arrive or no absence holds them.
+func (s memberSample) describeAbsence(holdTime time.Duration) string {
+	if holdTime < memberPollInterval {
+		return ""
+	}
+	return fmt.Sprintf(", and for absent meters (%d of %d key holders do not poll)", s.absentCount, s.uploadedCount)
+}
