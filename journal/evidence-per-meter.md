@@ -69,7 +69,7 @@ dial about twice as often in an overload, and absences of 14 to 18 s, which are 
 
 Counting from each meter's own last byte had two flaws. On a starved host that byte can precede an absence by 10 s, so the time restarts once over 0.5% of the roster have returned from silence.
 And `silent_outage.toml` lost 25 of 600 meters on an idle machine, with counts too: only its slow meters lacked an upload, and 20 s did not cover their 25 s. Beyond 3% missing, silent meters now add their
-retry time to the quiet period, up to 40 s in all. That costs up to 20 s if 3 to 7% are missing.
+retry time to the quiet period, up to 40 s in all. That costs up to 20 s if 3 to 7% are missing. The 20 s [now run from the last upload](bugs/silent-meters-expired-before-the-last-upload.md) again.
 
 With dropped packets and 600 meters, before that last change, none was lost when 2.5% were away for 1.5 or 16 s, 4% for 12 s at three starting times, or 25% for 100 s from the middle, or when the replicas were killed during an absence of 2.5% for 12 s.
 

@@ -107,4 +107,4 @@ The best runs take three times the limit, not twice.
    the window of uncommitted uploads was doubled without a measured gain. Both are suspects for the longer wait for a receipt.
 4. **The last 0.1% and the stall take 2 s.** Sealing sooner would cut off meters that are still coming.
 5. **Silent dropouts look like an outage,** so [no rule](evidence-per-meter.md#the-lower-bound-with-silent-dropouts) that keeps 4% through an absence of 12 s meets that goal. But these runs sealed 21 s after the last upload, where commit 499b9dfe had taken 13 s.
-   The later rule that restarts the silent meters' time when others return is the probable cause, which is not confirmed.
+   The later rule that restarts the silent meters' time when others return was [the cause in smaller runs](bugs/silent-meters-expired-before-the-last-upload.md), and the promise needs that wait.

@@ -149,9 +149,6 @@ func (c *pendingCounts) addMeter(evidence datedEvidence) {
 		if !isClosed {
 			c.silentCount++
 		}
-		if !isClosed && evidence.age >= protocol.MaxRetryGap {
-			c.expiredCount++
-		}
 		if evidence.flags&control.HasSigned != 0 && evidence.age < maxTurnPause {
 			c.pausedCount++
 		}
@@ -182,13 +179,11 @@ func countEvidence(sources []*evidenceSource, receipts protocol.Bitmap, now time
 			addReport(&source.former[index])
 		}
 		if addReport(&source.latest); source.isLive(now) {
-			counts.anonymousCount += source.latest.ReconnectedCount
-			counts.expiredCount += source.latest.ExpiredCount
+			counts.silentCount += source.latest.ReconnectedCount
 		}
 		counts.holdTime = max(counts.holdTime, source.holdDeadline.Sub(now))
 	}
-	counts.anonymousCount += estimateLostAnonymousCount(sources, now)
-	counts.silentCount = counts.anonymousCount
+	counts.silentCount += estimateLostAnonymousCount(sources, now)
 	for _, evidence := range meters {
 		counts.addMeter(evidence)
 	}

@@ -58,15 +58,16 @@ func newEvidence(meters []control.MeterEvidence) (control.UploadEvidence, error)
 	return control.UploadEvidence{ProcessID: 1, Uptime: time.Hour, Meters: meters}, nil
 }
 
-func TestMeterIsExpectedUntilItsOwnRetryTime(t *testing.T) {
+func TestEvidenceOfAMeterSetsTheWait(t *testing.T) {
 	for name, test := range map[string]struct {
 		count             int
 		flags             control.MeterFlags
 		seconds, expected float64
 	}{
 		"0.5% are silent":                    {5, isSigned, 4, 6},
-		"0.6% are silent":                    {6, isSigned, 2, 22},
-		"0.6% are silent without the key":    {6, 0, 1, 21},
+		"0.6% are silent":                    {6, isSigned, 2, 25},
+		"2.5% have been silent for a minute": {25, control.HasKey, -60, 25},
+		"0.6% are silent without the key":    {6, 0, 1, 25},
 		"0.6% have an allowance":             {6, control.HasKey, 100, 25},
 		"2% have an allowance":               {20, control.HasKey, 30, 50},
 		"0.6% have closed":                   {6, control.HasKey | control.IsClosed, 4.5, 6.5},
@@ -91,23 +92,19 @@ func TestKilledReplicaIsRememberedByMeter(t *testing.T) {
 	}{
 		"its pending meters upload elsewhere":  {meters: newMeterEvidence(600, 370, isSigned, 0), expected: 6},
 		"its silent meters upload elsewhere":   {meters: newMeterEvidence(600, 370, control.HasKey, 7), expected: 6},
-		"2.5% are absent after their records":  {meters: newMeterEvidence(uploadedCount, 25, isSigned, 0), expected: 22.5},
-		"2.5% are absent with the key":         {meters: newMeterEvidence(uploadedCount, 25, control.HasKey, 0), expected: 22.5},
+		"2.5% are absent after their records":  {meters: newMeterEvidence(uploadedCount, 25, isSigned, 0), expected: 25},
+		"2.5% are absent with the key":         {meters: newMeterEvidence(uploadedCount, 25, control.HasKey, 0), expected: 25},
 		"2.5% are absent without the key":      {meters: newMeterEvidence(uploadedCount, 25, 0, 0), expected: 8.5},
 		"1% are absent without the key":        {meters: newMeterEvidence(uploadedCount, 10, 0, 0), expected: 6},
-		"1% were silent without the key":       {meters: newMeterEvidence(uploadedCount, 10, 0, 7), expected: 20},
+		"1% were silent without the key":       {meters: newMeterEvidence(uploadedCount, 10, 0, 7), expected: 25},
 		"1% had dropped out":                   {meters: newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 1), expected: 6},
 		"1% drop out at the survivor":          {newMeterEvidence(uploadedCount, 10, isSigned, -10), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 0), 6.5},
 		"1% with an allowance drop out there":  {newMeterEvidence(uploadedCount, 10, control.HasKey, -30), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 0), 6.5},
-		"1% had closed a connection elsewhere": {newMeterEvidence(uploadedCount, 10, isSigned, 0), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 2), 22.5},
+		"1% had closed a connection elsewhere": {newMeterEvidence(uploadedCount, 10, isSigned, 0), newMeterEvidence(uploadedCount, 10, isSigned|control.IsClosed, 2), 25},
 	} {
 		for _, restarts := range []bool{false, true} {
 			for _, electionSeconds := range [][]float64{nil, {2.55}} {
 				t.Run(name, func(t *testing.T) {
-					expected := test.expected
-					if electionSeconds != nil && expected >= 20 { // a new leader does not know when a silent meter last returned
-						expected = electionSeconds[0] + 20
-					}
 					checkClosingTime(t, findEvidenceClosingTime(0, electionSeconds, func(replicaIndex int, seconds float64) (control.UploadEvidence, error) {
 						switch {
 						case replicaIndex == 1 && seconds >= 3:
@@ -124,7 +121,7 @@ func TestKilledReplicaIsRememberedByMeter(t *testing.T) {
 							return control.UploadEvidence{}, errRefused
 						}
 						return control.UploadEvidence{ProcessID: 2, Uptime: time.Duration((seconds - 3) * float64(time.Second))}, nil
-					}), expected)
+					}), test.expected)
 				})
 			}
 		}
@@ -139,7 +136,7 @@ func TestUploadsWaitForReconnectedMeters(t *testing.T) {
 		"0.5%":                     {5, isNeverClosed, isNeverClosed, 6},
 		"0.6%":                     {6, isNeverClosed, isNeverClosed, 25},
 		"thousands":                {5000, isNeverClosed, isNeverClosed, 25},
-		"0.6% that expire":         {6, 21, isNeverClosed, 21},
+		"0.6% that expire":         {6, 21, isNeverClosed, 25},
 		"0.6% at a killed replica": {6, isNeverClosed, 2, 6},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -41,7 +41,7 @@ func TestUnreachableMetersLengthenOnlyTheWaitForAbsentOnes(t *testing.T) {
 
 func TestReturnOfUnreachableMetersLeavesTheOthersTimeToRedial(t *testing.T) {
 	_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
-		observed.shards = shardTotals{receiptCount: 970, pending: pendingCounts{silentCount: 30, expiredCount: 30 * countArrivals(seconds, 20, 1)}}
+		observed.shards = shardTotals{receiptCount: 970, pending: pendingCounts{silentCount: 30}}
 		if seconds < 50 {
 			observed.shards.pending.unreachableCount = 220
 		}
@@ -49,12 +49,12 @@ func TestReturnOfUnreachableMetersLeavesTheOthersTimeToRedial(t *testing.T) {
 	checkClosingTime(t, actual, 50+protocol.MaxRetryGap.Seconds())
 }
 
-// The other meters upload for 60 s. 2.5% have been silent for most of that, and the first of them returns just before its end.
-func TestReturnOfAnExpiredMeterLeavesTheOthersTimeToRedial(t *testing.T) {
-	for returnSeconds, expected := range map[float64]float64{isNeverClosed: 63, 59: 79} {
+// The other meters upload for 60 s. 2.5% have been silent for most of that, and one of them may return just before its end.
+func TestRetryTimeOfSilentMetersRunsFromTheLastUpload(t *testing.T) {
+	for returnSeconds, expected := range map[float64]float64{isNeverClosed: 80, 59: 80} {
 		_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
 			silentCount := 25 - countArrivals(seconds, returnSeconds, 1)
-			observed.shards = shardTotals{receiptCount: countArrivals(seconds, 60, 975), pending: pendingCounts{silentCount: silentCount, expiredCount: silentCount}}
+			observed.shards = shardTotals{receiptCount: countArrivals(seconds, 60, 975), pending: pendingCounts{silentCount: silentCount}}
 		})
 		checkClosingTime(t, actual, expected)
 	}
@@ -67,24 +67,10 @@ func TestSilentMetersThatUploadLateKeepTheOthersExpected(t *testing.T) {
 		silentCount := (300 - lateCount) * countArrivals(seconds, 7, 1)
 		observed.shards = shardTotals{
 			receiptCount: countArrivals(seconds, 10, 700) + lateCount,
-			pending:      pendingCounts{silentCount: silentCount, expiredCount: silentCount * countArrivals(seconds, 21, 1)},
+			pending:      pendingCounts{silentCount: silentCount},
 		}
 	})
 	checkClosingTime(t, actual, 27)
-}
-
-// 3% are silent dropouts, which expire at second 21.
-func TestFewSilentMetersThatUploadLateDoNotDelayTheSeal(t *testing.T) {
-	for lateCount, expected := range map[int]float64{5: 21, 6: 30} {
-		_, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
-			remainingCount := lateCount - lateCount*countArrivals(seconds, 10, 1)
-			observed.shards = shardTotals{
-				receiptCount: countArrivals(seconds, 10, 970-lateCount) + lateCount - remainingCount,
-				pending:      pendingCounts{silentCount: (30 + remainingCount) * countArrivals(seconds, 7, 1), expiredCount: 30 * countArrivals(seconds, 21, 1)},
-			}
-		})
-		checkClosingTime(t, actual, expected)
-	}
 }
 
 func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing.T) {

@@ -125,9 +125,7 @@ func countLostMeters(t *testing.T, test absence) (lostCount int) {
 			if test.hasEvidence && age < absenceStart+protocol.SilenceTimeout {
 				observed.shards.pending.uploadCount = lostCount
 			} else if test.hasEvidence {
-				if observed.shards.pending.silentCount = lostCount; age >= absenceStart+protocol.MaxRetryGap {
-					observed.shards.pending.expiredCount = lostCount
-				}
+				observed.shards.pending.silentCount = lostCount
 				if age >= absenceStart+client.MinWait+protocol.SilenceTimeout && age < absenceStart+test.duration {
 					observed.shards.pending.unreachableCount = test.finishedCount
 				}
