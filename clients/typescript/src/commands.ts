@@ -28,8 +28,11 @@ function checkServerAddress(address: string): void {
   checkCondition(Number(port) <= 65535, `--server is "${address}", expected HOST:PORT`);
 }
 
-function readUpdate(path: string): Update {
-  const { slot, values } = JSON.parse(readFileSync(path, "utf8")) as Record<string, unknown>;
+export function readUpdate(path: string): Update {
+  const { slot, values } = JSON.parse(new TextDecoder().decode(readFileSync(path))) as Record<
+    string,
+    unknown
+  >;
   checkCondition(
     typeof slot === "number" && Array.isArray(values),
     `${path} lacks a numeric "slot" or an array "values"`,
@@ -66,31 +69,38 @@ export async function runContribute(
   const trustRoot = readFileSync(requireOption("trust", values.trust));
   const updatePath = requireOption("update", values.update);
   const signal = AbortSignal.timeout(1000 * parseInteger("timeout", values.timeout, 1, 2_000_000));
-  const storage = Storage.open(requireOption("state", values.state));
-  const authorityKey = extractAuthorityKey(trustRoot);
-  storage.adoptKeyring(extractKeyring(trustRoot, authorityKey));
-  const meter = new Meter({
-    storage,
-    authorityKey,
-    credential: decodeMessage(Credential, Buffer.from(requireOption("credential", values.credential), "hex")),
-    addresses,
-    getUpdate: () => readUpdate(updatePath),
-    transport: createTransport(trustRoot, signal, () => storage.state.keyring),
-    signal,
-    log: console.error,
-  });
-  const receiptPath = storage.finishReceiptedUpload();
-  let outcome: Outcome | undefined = receiptPath === null ? undefined : { receiptPath, secrets: null };
+  const storage = Storage.takeOver(requireOption("state", values.state));
   try {
-    if (outcome === undefined) {
-      await meter.presentReceipt(); // of a run that was interrupted
-      outcome = await meter.obtainReceipt();
+    const authorityKey = extractAuthorityKey(trustRoot);
+    storage.adoptKeyring(extractKeyring(trustRoot, authorityKey));
+    const meter = new Meter({
+      storage,
+      authorityKey,
+      credential: decodeMessage(
+        Credential,
+        Buffer.from(requireOption("credential", values.credential), "hex"),
+      ),
+      addresses,
+      getUpdate: () => readUpdate(updatePath),
+      transport: createTransport(trustRoot, signal, () => storage.state.keyring),
+      signal,
+      log: console.error,
+    });
+    const receiptPath = storage.finishReceiptedUpload();
+    let outcome: Outcome | undefined = receiptPath === null ? undefined : { receiptPath, secrets: null };
+    try {
+      if (outcome === undefined) {
+        await meter.presentReceipt(); // of a run that was interrupted
+        outcome = await meter.obtainReceipt();
+      }
+      await meter.presentReceipt();
+    } catch (error) {
+      if (!signal.aborted) throw error;
+      checkCondition(outcome !== undefined, `no receipt within --timeout ${values.timeout} seconds`);
+      console.error(`the receipt's round has not ended within --timeout ${values.timeout} seconds`);
     }
-    await meter.presentReceipt();
-  } catch (error) {
-    if (!signal.aborted) throw error;
-    checkCondition(outcome !== undefined, `no receipt within --timeout ${values.timeout} seconds`);
-    console.error(`the receipt's round has not ended within --timeout ${values.timeout} seconds`);
+    return outcome;
+  } finally {
+    storage.close();
   }
-  return outcome;
 }

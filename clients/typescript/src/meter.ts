@@ -264,6 +264,7 @@ export class Meter {
       this.options.log("skipping the round: its time differs from the clock by over an hour");
       return null;
     }
+    this.storage.checkOwnership(); // A second check-in would keep the new owner out of the round.
     const checkIn = signCheckIn(this.identity, context, headerHash);
     await this.retryDuringOutage(context, shardIndex, () => this.api.postCheckIn(round, checkIn));
 

@@ -1,10 +1,11 @@
-// The state directory (docs/spec/wire/meter.md, "Durable state"). Only one process may use it at a time.
+// The state directory (docs/spec/wire/meter.md, "Durable state").
 import { randomBytes } from "node:crypto";
 import {
   closeSync,
   existsSync,
   fsyncSync,
   mkdirSync,
+  mkdtempSync,
   openSync,
   readdirSync,
   readFileSync,
@@ -12,7 +13,7 @@ import {
   rmSync,
   writeFileSync,
 } from "node:fs";
-import { dirname, join } from "node:path";
+import { join } from "node:path";
 import { computeSha256 } from "./digests.js";
 import {
   bytes,
@@ -38,6 +39,7 @@ import { Bundle, EMPTY_KEYRING, Keyring, ReceiptFile, Task, UploadRecord, type R
 
 const CHECKSUM_SIZE = 32;
 const TEMPORARY_SUFFIX = ".tmp";
+const WRITER_PREFIX = "writer-";
 const RECEIPT_SUFFIX = ".receipt";
 const LOST_STATE_REMEDY =
   "Put the file back if it was moved, but never an older copy. Otherwise have the authority revoke the meter, " +
@@ -109,6 +111,8 @@ export class Storage {
   private constructor(
     private readonly directory: string,
     private current: State,
+    /** The directory of the temporary files. */
+    private readonly writerDirectory = directory,
   ) {}
 
   /** Opens `directory`, first creating it with a new seed if it has never had a state. */
@@ -133,12 +137,22 @@ export class Storage {
     return storage;
   }
 
+  /**
+   * Opens `directory`, and makes every further write of an earlier caller fail, since its state would undo later charges.
+   * Each caller renames its files out of its own subdirectory, which the next one removes before it reads the state.
+   * Unlike a lock file, that needs no proof that a process has ended.
+   */
+  static takeOver(directory: string): Storage {
+    findStateFile(directory);
+    const writerDirectory = mkdtempSync(join(directory, WRITER_PREFIX));
+    for (const name of readdirSync(directory))
+      if (name.startsWith(WRITER_PREFIX) && join(directory, name) !== writerDirectory)
+        rmSync(join(directory, name), { recursive: true, force: true, maxRetries: 3 });
+    return new Storage(directory, Storage.open(directory).state, writerDirectory);
+  }
+
   static open(directory: string): Storage {
-    const path = join(directory, "state");
-    checkCondition(
-      existsSync(path),
-      `${path} is missing; \`enroll\` creates it for a new meter. ${LOST_STATE_REMEDY}`,
-    );
+    const path = findStateFile(directory);
     // An interrupted write may hold a witness.
     for (const name of readdirSync(directory))
       if (name.startsWith("state.") && name.endsWith(TEMPORARY_SUFFIX)) rmSync(join(directory, name));
@@ -155,11 +169,25 @@ export class Storage {
     return this.current;
   }
 
+  /** Throws after a later `takeOver`. */
+  checkOwnership(): void {
+    checkCondition(
+      existsSync(this.writerDirectory),
+      `another \`contribute\` has taken over ${this.directory}`,
+    );
+  }
+
+  /** Ends the writes of the result of `takeOver`. */
+  close(): void {
+    if (this.writerDirectory !== this.directory)
+      rmSync(this.writerDirectory, { recursive: true, force: true });
+  }
+
   /** Applies all of `changes` in one atomic, durable write. */
   saveState(changes: Partial<State>): void {
     const next = { ...this.current, ...changes };
     const encoding = StateFile.encode(next);
-    writeFileDurably(join(this.directory, "state"), Buffer.concat([computeSha256(encoding), encoding]));
+    this.writeFile("state", Buffer.concat([computeSha256(encoding), encoding]));
     this.current = next;
   }
 
@@ -179,10 +207,10 @@ export class Storage {
 
   /** Writes the receipt file, ends the pending upload, and returns the file's path. */
   saveReceipt(receipt: Receipt): string {
-    const path = join(this.directory, `${receipt.round}${RECEIPT_SUFFIX}`);
-    writeFileDurably(path, ReceiptFile.encode(receipt));
+    const name = `${receipt.round}${RECEIPT_SUFFIX}`;
+    this.writeFile(name, ReceiptFile.encode(receipt));
     this.saveState({ pendingUpload: null });
-    return path;
+    return join(this.directory, name);
   }
 
   /** Completes an interrupted `saveReceipt`, which erases the witness. Returns the receipt's path, or null. */
@@ -199,20 +227,34 @@ export class Storage {
     const path = join(this.directory, `${this.state.bundle?.version ?? 0n}${RECEIPT_SUFFIX}`);
     return existsSync(path) ? decodeMessage(ReceiptFile, readFileSync(path)) : null;
   }
+
+  /** Durably replaces the file with `name`. */
+  private writeFile(name: string, content: Buffer): void {
+    this.checkOwnership();
+    const temporaryPath = join(
+      this.writerDirectory,
+      `${name}.${randomBytes(8).toString("hex")}${TEMPORARY_SUFFIX}`,
+    );
+    try {
+      writeFileSync(temporaryPath, content, { mode: 0o600, flag: "wx", flush: true });
+      renameSync(temporaryPath, join(this.directory, name));
+    } finally {
+      rmSync(temporaryPath, { force: true });
+    }
+    const descriptor = openSync(this.directory, "r");
+    try {
+      fsyncSync(descriptor);
+    } finally {
+      closeSync(descriptor);
+    }
+  }
 }
 
-function writeFileDurably(path: string, content: Buffer): void {
-  const temporaryPath = `${path}.${randomBytes(8).toString("hex")}${TEMPORARY_SUFFIX}`;
-  try {
-    writeFileSync(temporaryPath, content, { mode: 0o600, flag: "wx", flush: true });
-    renameSync(temporaryPath, path);
-  } finally {
-    rmSync(temporaryPath, { force: true });
-  }
-  const descriptor = openSync(dirname(path), "r");
-  try {
-    fsyncSync(descriptor);
-  } finally {
-    closeSync(descriptor);
-  }
+function findStateFile(directory: string): string {
+  const path = join(directory, "state");
+  checkCondition(
+    existsSync(path),
+    `${path} is missing; \`enroll\` creates it for a new meter. ${LOST_STATE_REMEDY}`,
+  );
+  return path;
 }
