@@ -12,7 +12,6 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/platform/subprocess"
-	"blindcohort/internal/platform/vfs"
 )
 
 // SpoolerCheckpointDescriptor is the file descriptor at which the spooler finds its [spool.Stream.Checkpoint].
@@ -41,7 +40,7 @@ func startSpooler(ctx context.Context, options *Options, input *os.File) (*spool
 		}
 	}
 	var err error
-	if s.checkpoint, err = createUnlinkedFile(options.StateDirectory); err == nil {
+	if s.checkpoint, err = createCheckpointFile(); err == nil {
 		err = s.startProcess()
 	}
 	if err != nil {
@@ -49,16 +48,6 @@ func startSpooler(ctx context.Context, options *Options, input *os.File) (*spool
 	}
 	_ = ctxtime.Sleep(ctx, windowLength) // the first refresh then finds the rows that are ready; the caller checks ctx
 	return s, nil
-}
-
-// createUnlinkedFile returns the null device if directory has no room, because a meter must start on a full disk.
-func createUnlinkedFile(directory string) (*os.File, error) {
-	file, err := os.CreateTemp(directory, "spooler-*"+vfs.TemporarySuffix)
-	if err != nil {
-		return os.OpenFile(os.DevNull, os.O_RDWR, 0)
-	}
-	_ = os.Remove(file.Name()) // or else the next start removes it
-	return file, nil
 }
 
 func (s *spooler) startProcess() error {

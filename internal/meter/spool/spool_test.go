@@ -193,6 +193,84 @@ func TestSourceDoesNotWaitForAFullDisk(t *testing.T) {
 	}
 }
 
+// stalledFS blocks each append until resumed is closed.
+type stalledFS struct {
+	FS
+	resumed chan struct{}
+}
+
+func (f stalledFS) OpenForWriting(path string) (WritableFile, error) {
+	<-f.resumed
+	return f.FS.OpenForWriting(path)
+}
+
+func TestStalledDiskDelaysTheSourceOnlyAfterTheBacklogAndLosesNoRow(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var erasureID, sentSize atomic.Int64
+			directory, result := t.TempDir(), make(chan error)
+			input, source := io.Pipe()
+			s, stream := New(directory), newStream(input)
+			disk := stalledFS{s.FS, make(chan struct{})}
+			s.FS, s.LogSize, stream.LoadErasureID = disk, 4*maxBacklogSize, erasureID.Load
+			go func() { result <- s.CopyStream(t.Context(), stream) }()
+			_, err := io.WriteString(source, testHeader+row1)
+			requireNoError(t, err)
+			synctest.Wait()
+			go func() {
+				for rows := strings.Repeat(row2, 1000); sentSize.Load() < maxBacklogSize*3/2; sentSize.Add(int64(len(rows))) {
+					_, _ = io.WriteString(source, rows) // The content shows an error.
+				}
+				_ = source.Close()
+			}()
+			synctest.Wait()
+			backlogSize := sentSize.Load()
+			if backlogSize < maxBacklogSize-2*bufferSize || backlogSize > maxBacklogSize+2*bufferSize {
+				t.Errorf("the source waits after %d bytes, expected about %d", backlogSize, maxBacklogSize)
+			}
+			if isErased {
+				erasureID.Add(1)
+			}
+			close(disk.resumed)
+			requireNoError(t, <-result)
+			content, err := os.ReadFile(GetPath(directory))
+			absentSize := sentSize.Load() - int64(strings.Count(string(content), row2)*len(row2))
+			if !isErased && absentSize != 0 || isErased && (absentSize < maxBacklogSize-4*bufferSize || absentSize > backlogSize) {
+				t.Errorf("%d bytes of the rows are absent with error %v, expected none, or the backlog after an erasure", absentSize, err)
+			}
+		})
+	}
+}
+
+// syncCountingFS counts the syncs of a directory, one of which ends each append.
+type syncCountingFS struct {
+	FS
+	syncCount atomic.Int32
+}
+
+func (f *syncCountingFS) SyncDirectory(path string) error {
+	f.syncCount.Add(1)
+	return f.FS.SyncDirectory(path)
+}
+
+func TestKnownIssueSpoolerSyncsOutsideTheWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		input, source := io.Pipe()
+		s, result := New(t.TempDir()), make(chan error)
+		disk := &syncCountingFS{FS: s.FS}
+		s.FS = disk
+		go func() { result <- s.CopyStream(t.Context(), newStream(input)) }()
+		for _, text := range []string{testHeader, row1, row2} {
+			_, err := io.WriteString(source, text)
+			requireNoError(t, err)
+			if synctest.Wait(); disk.syncCount.Swap(0) == 0 {
+				t.Errorf("the line %q has caused no sync", text)
+			}
+		}
+		requireNoError(t, errors.Join(source.Close(), <-result))
+	})
+}
+
 func TestLabelRestoresTheOptions(t *testing.T) {
 	zone, err := time.LoadLocation("Europe/Berlin")
 	requireNoError(t, err)

@@ -10,20 +10,20 @@ import (
 	"log/slog"
 	"regexp"
 	"slices"
-	"time"
 	"unicode"
 
 	"blindcohort/internal/forecasting/readings"
 )
 
 const (
-	// bufferSize limits a line, the lines above the first row, and the rows of one write.
+	// bufferSize limits a line, and the lines above the first row.
 	bufferSize = 64 << 10
+	// maxBatchSize limits the rows of one write.
+	maxBatchSize = 2 * bufferSize
 	// maxBacklogSize limits the rows that wait in memory while the spool cannot be written.
 	maxBacklogSize = 4 << 20
 	// maxTitleCount limits the titles of a later header, which may follow any number of log messages.
 	maxTitleCount = 8
-	retryDelay    = 10 * time.Second
 )
 
 // rowPattern matches a line with a cell that starts with a digit.
@@ -169,13 +169,13 @@ type Stream struct {
 		io.ReaderAt
 		io.WriterAt
 	}
-	// LoadErasureID returns a value that changes with each erasure.
+	// LoadErasureID returns a value that changes with each erasure. It is called concurrently.
 	LoadErasureID func() int64
 	Logger        *slog.Logger
 }
 
-// CopyStream appends the CSV lines of the input to the spool as they arrive, until the input ends. While the spool cannot be
-// written, it goes on reading, and drops the rows that exceed maxBacklogSize.
+// CopyStream appends the CSV lines of the input to the spool as they arrive, until the input ends. It reads up to
+// maxBacklogSize ahead of its writes. It drops further rows while those fail, and waits while they are only slow.
 func (s *Spool) CopyStream(ctx context.Context, stream Stream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -186,27 +186,8 @@ func (s *Spool) CopyStream(ctx context.Context, stream Stream) error {
 		readErr = reader.readBatches(ctx, batches)
 	}()
 	w := streamWriter{Stream: &stream, spool: s}
-	var retry <-chan time.Time // not nil while writes fail
-	for input := batches; input != nil || retry != nil; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-retry:
-			retry = nil
-		case batch, isOpen := <-input:
-			if !isOpen {
-				input = nil
-				continue
-			}
-			w.addBatch(batch)
-		}
-		if retry != nil {
-			continue
-		}
-		if err := w.writeBacklog(ctx); err != nil {
-			stream.Logger.Error("the readings of standard input cannot be stored; retrying", "error", err, "dropped_rows", w.droppedCount)
-			retry = time.After(retryDelay)
-		}
+	if err := w.writeBatches(ctx, batches); err != nil {
+		return err
 	}
 	return readErr
 }
@@ -350,63 +331,4 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 			}
 		}
 	}
-}
-
-// streamWriter holds the rows that are not stored yet.
-type streamWriter struct {
-	*Stream
-	spool        *Spool
-	backlog      []rowBatch // Consecutive ones have different headers.
-	erasureID    int64      // when the rows of backlog arrived
-	droppedCount int
-}
-
-func (w *streamWriter) addBatch(batch rowBatch) {
-	w.applyErasure()
-	size := len(batch.rows)
-	for _, waiting := range w.backlog {
-		size += len(waiting.header) + len(waiting.rows)
-	}
-	switch last := len(w.backlog) - 1; {
-	case size > maxBacklogSize:
-		w.droppedCount += bytes.Count(batch.rows, []byte("\n"))
-	case last >= 0 && bytes.Equal(w.backlog[last].header, batch.header):
-		w.backlog[last].rows = append(w.backlog[last].rows, batch.rows...)
-	default:
-		w.backlog = append(w.backlog, batch)
-	}
-}
-
-func (w *streamWriter) applyErasure() {
-	if id := w.LoadErasureID(); id != w.erasureID {
-		w.erasureID = id
-		for index := range w.backlog {
-			w.backlog[index].rows = nil
-		}
-	}
-}
-
-func (w *streamWriter) writeBacklog(ctx context.Context) error {
-	for len(w.backlog) > 0 {
-		err := w.spool.runLocked(ctx, func() error {
-			w.applyErasure()
-			next := &w.backlog[0]
-			size := bytes.LastIndexByte(next.rows[:min(len(next.rows), 2*bufferSize)], '\n') + 1
-			if err := w.spool.appendRows(ctx, w.Settings, next.header, next.rows[:size]); err != nil {
-				return err
-			}
-			if next.rows = next.rows[size:]; len(next.rows) == 0 {
-				w.backlog = w.backlog[1:]
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if w.backlog = nil; w.droppedCount > 0 {
-		w.Logger.Warn("the readings of standard input are stored again", "dropped_rows", w.droppedCount)
-		w.droppedCount = 0
-	}
-	return nil
 }
