@@ -13,3 +13,5 @@ A dash does too.
 ## Test and cost
 
 The case "dash as a unit" in `internal/forecasting/readings/exports_test.go`. The fix costs nothing.
+
+An independent model that tested the clients later found that a weather file was refused if its row of units had only dashes. Such a row now states nothing, which `TestUnitsRowOfDashesStatesNothing` shows.

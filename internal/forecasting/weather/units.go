@@ -65,7 +65,8 @@ func (r *tableReader) applyUnitsRow(row []string) (isUnitsRow bool, err error) {
 	temperature, irradiance := temperatureUnitCell().FindStringSubmatch(getCell(r.temperature)), irradianceUnitCell().FindStringSubmatch(getCell(r.irradiance))
 	hasKnownUnit := temperature != nil && temperature[1] != "" || irradiance != nil && irradiance[1] != ""
 	isTextBelowHeader := r.rowCount == 0 && strings.ContainsFunc(getCell(r.temperature)+getCell(r.irradiance), unicode.IsLetter)
-	if !hasKnownUnit && !isTextBelowHeader || slices.ContainsFunc(row, csvfile.StartsWithDate) {
+	isDashesBelowHeader := r.rowCount == 0 && strings.Trim(strings.Join(row, ""), "-") == ""
+	if !hasKnownUnit && !isTextBelowHeader && !isDashesBelowHeader || slices.ContainsFunc(row, csvfile.StartsWithDate) {
 		return false, nil
 	}
 	refuseUnit := func(index int, expected string) (bool, error) {

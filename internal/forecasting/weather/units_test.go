@@ -61,3 +61,14 @@ func TestUnknownOrImpossibleUnitsAreRefused(t *testing.T) {
 		t.Errorf("a polar night with a stated unit: %v", err)
 	}
 }
+
+func TestUnitsRowOfDashesStatesNothing(t *testing.T) {
+	t.Parallel()
+	expected, err := parseScaled("time,temperature_c,ghi", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := parseScaled("time,temperature_c,ghi\n,-,-", 1); err != nil || !slices.Equal(actual.codes, expected.codes) {
+		t.Errorf("the error is %v, expected the weather of the file without that row", err)
+	}
+}
