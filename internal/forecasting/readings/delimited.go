@@ -19,6 +19,9 @@ func readDelimited(text *csvfile.Text, c *collector) error {
 	}
 	second := findSecondHeader(text, &c.Options)
 	rows, err := text.FindHeader(search.isHeader)
+	if search.hasOnlyValues(err) && len(c.previousTail.Header) > 0 {
+		rows, err = text.UseHeader(c.previousTail.Header, search.isHeader)
+	}
 	switch {
 	case errors.Is(err, csvfile.ErrNoHeader):
 		return search.bestErr
@@ -96,6 +99,11 @@ func (h *headerSearch) isHeader(row []string, line int, separator rune) bool {
 		h.bestErr, h.bestScore = fmt.Errorf("line %d: header %.200q: %w", line, text, err), score
 	}
 	return false
+}
+
+// hasOnlyValues reports whether the search, which has ended with err, has seen no row of names.
+func (h *headerSearch) hasOnlyValues(err error) bool {
+	return errors.Is(err, csvfile.ErrNoHeader) && h.bestScore == 0
 }
 
 // scoreHeader ranks a row that failed as a header with err. One with a time column ranks first, and

@@ -63,7 +63,7 @@ type Home struct {
 	InferredIntervals []uint8
 	// Occurrences has the first and the last hour with a value, and both occurrences of each hour that a clock change repeats.
 	Occurrences []Occurrence
-	// FirstElapsedHour is that of the first row, counted from 1970 in UTC.
+	// FirstElapsedHour is the [Occurrence.ElapsedHour] of the first row.
 	FirstElapsedHour int32
 	// SparseHours has the hours of the rows if there is a sparse register, and is otherwise nil. An absent row then counts as no
 	// change, so Hourly depends on [Tail.OmittedHours].

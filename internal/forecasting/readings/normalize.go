@@ -16,6 +16,9 @@ func (c *collector) normalizeMeters() error {
 		return err
 	}
 	for _, m := range c.meters {
+		for _, ch := range m.channels {
+			c.markSinglePasses(ch)
+		}
 		if err := c.removeJitter(m); err != nil {
 			return err
 		}
@@ -52,7 +55,8 @@ func (c *collector) buildFile() (*File, error) {
 			file.rowHours, file.lateLines, file.sparseHours = m.rowHours, m.lateLines, m.sparseHours
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
 			file.coveredRowHours = file.rowHours[uncoveredCount:]
-			file.firstElapsedHour = m.findFirstSample().minute / 60
+			first := m.findFirstSample()
+			file.firstElapsedHour = int32(span{start: int64(first.minute) * 60}.alignToHours(first.offsetMinutes).start / secondsPerHour)
 			file.tail.Rows = c.joinTail(m)
 		}
 		if err := addSegments(m); err != nil {

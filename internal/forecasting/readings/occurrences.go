@@ -1,6 +1,11 @@
 package readings
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"blindcohort/internal/platform/csvfile"
+)
 
 // Occurrence is one elapsed hour with a value. The clock hour that a clock change repeats has two.
 type Occurrence struct {
@@ -47,7 +52,13 @@ func (c *collector) resolveLeadingPass(ch *channel) {
 		}
 		count, shiftMinutes = count+1, latest-earliest
 	}
-	if count == 0 || c.previousTail.Rows.isContinuedBy(ch) {
+	earlier := c.previousTail.Rows.findChannel(ch)
+	if count == 0 || earlier == nil || earlier.isContinuedBy(ch) {
+		return
+	}
+	// Last rows that follow both passes do not show which one this is, and the hour that ends in it depends on that.
+	if (c.Values == Cumulative || c.Timestamps == IntervalEnd) && count < len(ch.samples) && earlier.countSamplesBefore(ch.samples[count].getSecond()) == 0 {
+		ch.samples = ch.samples[count:]
 		return
 	}
 	for index := range count {
@@ -55,15 +66,42 @@ func (c *collector) resolveLeadingPass(ch *channel) {
 	}
 }
 
-// isContinuedBy reports whether the samples of ch, which must have one, start after the rows of that channel in r, or by repeating the last ones.
-func (r *TailRows) isContinuedBy(ch *channel) bool {
+// findChannel returns the rows of ch in r, or nil.
+func (r *TailRows) findChannel(ch *channel) *channel {
 	index := slices.IndexFunc(r.channels, func(earlier channel) bool { return earlier.key == ch.key && earlier.isExport == ch.isExport })
 	if index < 0 {
-		return true
+		return nil
 	}
-	earlier := &r.channels[index]
-	overlap := earlier.samples[earlier.countSamplesBefore(ch.samples[0].getSecond()-sameTimeSeconds):]
-	return len(overlap) <= len(ch.samples) && slices.EqualFunc(overlap, ch.samples[:len(overlap)], func(a, b sample) bool {
+	return &r.channels[index]
+}
+
+// isContinuedBy reports whether the samples of next, which must have one, start after those of ch, or by repeating the last ones.
+func (ch *channel) isContinuedBy(next *channel) bool {
+	overlap := ch.samples[ch.countSamplesBefore(next.samples[0].getSecond()-sameTimeSeconds):]
+	return len(overlap) <= len(next.samples) && slices.EqualFunc(overlap, next.samples[:len(overlap)], func(a, b sample) bool {
 		return max(a.getSecond()-b.getSecond(), b.getSecond()-a.getSecond()) <= maxJitterSeconds && (a.value == b.value || a.isMissing() || b.isMissing())
 	})
+}
+
+// markSinglePasses makes faults of a register's wall-clock readings in a repeated hour that has occurred once, between other readings.
+// Any of the steps to, between and from them may include the absent hour. The samples are sorted.
+func (c *collector) markSinglePasses(ch *channel) {
+	if c.timeBase != csvfile.BaseWallClock || c.Values != Cumulative || c.isDeclaredSparse(ch) {
+		return
+	}
+	startIndex, hasSecondPass := 0, false
+	for index, s := range ch.samples {
+		earliest, latest, _ := c.zone.findInstants(s.minute + c.zone.getOffset(s.minute))
+		if earliest != latest {
+			hasSecondPass = hasSecondPass || s.minute == latest
+			continue
+		}
+		if startIndex > 0 && startIndex < index && !hasSecondPass {
+			c.addWarning(WarningIgnoredData, ch.samples[startIndex].line, "the hour that the clocks repeat occurs once, so its readings have no certain time and are skipped")
+			for ; startIndex < index; startIndex++ {
+				ch.samples[startIndex].value = math.NaN()
+			}
+		}
+		startIndex, hasSecondPass = index+1, false
+	}
 }

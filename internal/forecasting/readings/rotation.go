@@ -17,6 +17,8 @@ type Tail struct {
 	// KnownChannels are required in the next load.
 	KnownChannels []KnownChannel
 	Rows          TailRows
+	// Header is the result of [UpdateHeader]. It applies to a file that has none.
+	Header []byte
 	// FindFirstStart, unless it is nil, returns the start of the first hour that counts on the clock of location. The next
 	// load ignores the rows before it.
 	FindFirstStart func(location *time.Location) time.Time
@@ -30,7 +32,7 @@ type Tail struct {
 // ChannelHours holds ascending local clock hours since 1970 for each channel, whose normalized name is the key.
 type ChannelHours map[string][]int32
 
-// TailRows holds the rows of the last 65 minutes. docs/spec/storage.md has its encoding.
+// TailRows holds the rows of the last 65 minutes, and possibly one before a clock change. docs/spec/storage.md has its encoding.
 type TailRows struct {
 	channels     []channel
 	lastSecond   int64
@@ -107,6 +109,7 @@ func (c *collector) joinTail(m *meter) TailRows {
 	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])
+			earlier.removeDistantFirstRow(rows.start, previous.lastSecond)
 			if c.TimeZone != nil && slices.ContainsFunc(earlier.samples, func(s sample) bool { return int32(s.offsetMinutes) != c.zone.getOffset(s.minute) }) {
 				continue // They were read in another zone.
 			}
@@ -118,10 +121,33 @@ func (c *collector) joinTail(m *meter) TailRows {
 		}
 	}
 	for _, ch := range m.channels {
-		samples := slices.Clone(ch.samples[ch.countSamplesBefore(rows.end-maxSegmentSeconds):])
+		count := ch.countSamplesBefore(rows.end - maxSegmentSeconds)
+		samples := slices.Concat(c.findRowBeforeClockChange(ch.samples[:min(count+1, len(ch.samples))]), ch.samples[count:])
 		next.channels = append(next.channels, channel{name: ch.name, key: ch.key, isExport: ch.isExport, samples: samples})
 	}
 	return next
+}
+
+// findRowBeforeClockChange returns the one of samples that precedes their last change of the offset, if the next row needs it. Without a
+// zone, an interval that ends at that change takes its offset from that row, which a trim may remove.
+func (c *collector) findRowBeforeClockChange(samples []sample) []sample {
+	for index := len(samples) - 1; index > 0 && c.TimeZone == nil && c.Timestamps == IntervalEnd && c.Values != Cumulative; index-- {
+		if samples[index-1].offsetMinutes != samples[index].offsetMinutes {
+			return samples[index-1 : index]
+		}
+	}
+	return nil
+}
+
+// removeDistantFirstRow removes the result of findRowBeforeClockChange from the last rows ch, unless it directly precedes the others,
+// or a file that starts at startSecond.
+func (ch *channel) removeDistantFirstRow(startSecond, lastSecond int64) {
+	if len(ch.samples) > 1 {
+		startSecond = ch.samples[1].getSecond()
+	}
+	if len(ch.samples) > 0 && min(startSecond, lastSecond)-ch.samples[0].getSecond() > maxSegmentSeconds {
+		ch.samples = ch.samples[1:]
+	}
 }
 
 // dropErasedRows removes the sorted rows of m before [Tail.FindFirstStart], so that they decide nothing about the later

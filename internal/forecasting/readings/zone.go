@@ -88,7 +88,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 		case earliest != latest && repeated.isCopy(samples[index:], index):
 			earliest, repeated.lastIndex = converted[len(converted)-1].minute, index
 		case earliest != latest:
-			if repeated.isSecondPass(s, index) {
+			if repeated.isSecondPass(samples[index:], index) {
 				earliest = latest
 			}
 		case mayBeEnd && repeated.mayEndFirstPass(s):
@@ -147,11 +147,15 @@ type repeatedHour struct {
 	previousMinute, lastStep int32
 }
 
-func (r *repeatedHour) isSecondPass(s sample, index int) bool {
+// isSecondPass decides for samples[0], which has index.
+func (r *repeatedHour) isSecondPass(samples []sample, index int) bool {
+	s := samples[0]
 	// With gaps or jitter, a time need not occur twice.
 	step, isConsecutive := s.minute-r.last.minute, index == r.lastIndex+1 && r.last.minute != 0
 	isHourlyRepeat := r.lastStep >= 50 && step <= maxJitterSeconds/60 && (s.second != 0 || r.last.second != 0)
-	r.hasRestarted = isConsecutive && step > -60 && step < 60 && (r.hasRestarted || step < -20 || isHourlyRepeat)
+	// Rows that are sorted by their clock alternate between the passes.
+	followsSecondPass := r.occurrenceCounts[r.last.getSecond()] == 2 && step > 0 && !occursAgain(samples)
+	r.hasRestarted = isConsecutive && step > -60 && step < 60 && (r.hasRestarted || step < -20 || isHourlyRepeat || followsSecondPass)
 	r.last, r.lastIndex = s, index
 	r.occurrenceCounts[s.getSecond()]++
 	isSecond := r.hasRestarted || r.occurrenceCounts[s.getSecond()]%2 == 0

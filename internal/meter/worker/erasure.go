@@ -104,7 +104,7 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 }
 
 func removeHistory(stateDirectory string) (err error) {
-	for _, name := range []string{historyName, tailName} {
+	for _, name := range []string{historyName, tailName, headerName} {
 		err = errors.Join(err, vfs.RemoveWithTemporaryFiles(filepath.Join(stateDirectory, name)))
 	}
 	return err

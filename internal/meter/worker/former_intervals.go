@@ -43,7 +43,7 @@ func (h *home) mergeFormerIntervals(ctx context.Context, view *spool.View, now t
 	return isMerged, nil
 }
 
-// mergeFormerSpool is mergeFormerIntervals for a meter that now reads a file.
+// mergeFormerSpool merges what the history lacks of the spool, for a meter that now reads a file.
 func (h *home) mergeFormerSpool(ctx context.Context, now time.Time) error {
 	var view *spool.View
 	if err := h.source.runRead(ctx, func(ctx context.Context) (err error) {
@@ -55,6 +55,8 @@ func (h *home) mergeFormerSpool(ctx context.Context, now time.Time) error {
 		return err
 	}
 	defer view.Close()
-	_, err := h.mergeFormerIntervals(ctx, view, now)
-	return err
+	if _, err := h.mergeFormerIntervals(ctx, view, now); err != nil || view.HasIntervals() {
+		return err
+	}
+	return h.mergeFormerStream(ctx, view, now)
 }

@@ -9,12 +9,14 @@ import (
 	"blindcohort/internal/meter/store"
 )
 
-// historyFile keeps a [history], the last rows and their files equal, and applies erasures to them.
+// historyFile keeps a [history], the last rows, the header and their files equal, and applies erasures to them.
 type historyFile struct {
 	history
-	tailRows readings.TailRows // of the last load that succeeded
-	tailFile tailFile
-	erasure  erasure
+	tailRows   readings.TailRows // of the last load that succeeded
+	tailFile   tailFile
+	header     []byte // of the readings file
+	headerFile headerFile
+	erasure    erasure
 	// Until isOpen, the history holds only this worker's readings, and must not replace the file.
 	isOpen, isUnsaved bool
 	damage            error // of the file that was replaced
@@ -36,6 +38,9 @@ func (f *historyFile) openHistory(options *Options, now time.Time) (isLoaded boo
 	if err != nil {
 		return false, err
 	}
+	if f.header, err = f.headerFile.loadLines(options, stored.erasureID); err != nil {
+		return false, err
+	}
 	f.history, f.tailRows, f.isOpen, f.isUnsaved = stored, rows, true, isChanged || f.damage != nil
 	return true, nil
 }
@@ -45,7 +50,7 @@ func (f *historyFile) applyErasure(latest erasure, options *Options) (isErased b
 	if f.erasure = latest; latest.id == 0 || latest.id == f.erasureID {
 		return false
 	}
-	f.history, f.tailRows, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, true
+	f.history, f.tailRows, f.header, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, nil, true
 	f.selectSettings(options, time.Time{})
 	return true
 }
@@ -86,7 +91,7 @@ func (f *historyFile) saveHistory(options *Options) error {
 		}
 		f.isUnsaved = false
 	}
-	return f.tailFile.saveRows(files, &f.history, f.tailRows)
+	return errors.Join(f.tailFile.saveRows(files, &f.history, f.tailRows), f.headerFile.saveHeader(files, storedHeader{f.erasureID, options.ReadingsPath, f.header}))
 }
 
 func (f *historyFile) listWarnings() []string {

@@ -37,7 +37,7 @@ type Options struct {
 
 // ListStateNames returns the names of the worker's files in the state directory, except the forecast.
 func ListStateNames() []string {
-	return []string{reportName, historyName, tailName, erasureName, modelsName, spool.DirectoryName}
+	return []string{reportName, historyName, tailName, headerName, erasureName, modelsName, spool.DirectoryName}
 }
 
 // server is the worker's side of a [Process]. Training runs beside the refresh, so that on a slow

@@ -45,21 +45,24 @@ func hasFutureRows(loaded *readings.Home) bool {
 	return slices.ContainsFunc(loaded.Warnings, func(w readings.Warning) bool { return w.Kind == readings.WarningFutureRow })
 }
 
-// loadFile returns previous, which may be nil, if that is current.
-func (s *source) loadFile(ctx context.Context, previous *loadedFile, tail readings.Tail, now time.Time) (*loadedFile, error) {
-	loaded := previous
+// loadFile returns previous, which may be nil, if that is current. It returns the next [readings.Tail.Header] even with an error.
+func (s *source) loadFile(ctx context.Context, previous *loadedFile, tail readings.Tail, now time.Time) (*loadedFile, []byte, error) {
+	loaded, header := previous, tail.Header
 	err := s.runRead(ctx, func(ctx context.Context) error {
 		info, err := readings.StatRegularFile(s.ReadingsPath)
 		if err == nil && (previous == nil || !previous.isCurrent(info, now)) {
 			loaded = &loadedFile{info: info, loadTime: now}
 			loaded.Home, err = readings.LoadGrowingFile(ctx, s.ReadingsPath, s.Readings, now, tail)
+			header = readings.UpdateHeader(ctx, s.ReadingsPath, s.Readings, tail.Header, err)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if errors.Is(err, errReadBlocked) { // The abandoned read may still write header.
+		return nil, tail.Header, err
+	} else if err != nil {
+		return nil, header, err
 	}
-	return loaded, nil
+	return loaded, header, nil
 }
 
 // checkSettings remembers a success, whose response may come too late for the meter.

@@ -75,6 +75,17 @@ func (t *Text) FindHeader(isHeader func(row []string, line int, separator rune) 
 	return nil, ErrNoHeader
 }
 
+// UseHeader is like [Text.FindHeader] for a text that has lost its first lines, which are lines. They end with the header, and have no
+// line numbers. Nothing of t may have been read.
+func (t *Text) UseHeader(lines []byte, isHeader func(row []string, line int, separator rune) bool) (*Rows, error) {
+	t.Head, t.source = lines, io.MultiReader(bytes.NewReader(lines), t.source)
+	rows, err := t.FindHeader(isHeader)
+	if err == nil {
+		rows.skippedLineCount -= rows.Line
+	}
+	return rows, err
+}
+
 func (r *Rows) readHeader(titleSize int) error {
 	if _, err := io.CopyN(io.Discard, r.text.source, int64(titleSize)); err != nil {
 		return err

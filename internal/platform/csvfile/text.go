@@ -61,8 +61,11 @@ func OpenText(input io.Reader, options TextOptions) (*Text, error) {
 	t := &Text{options: options}
 	options.Encoding = cmp.Or(options.Encoding, encoding.Nop)
 	buffered := bufio.NewReader(input)
+	err := skipLeadingZeros(buffered, options.CheckCanceled)
+	if err != nil {
+		return nil, err
+	}
 	var content io.Reader
-	var err error
 	if magic, _ := buffered.Peek(4); string(magic) == "PK\x03\x04" {
 		content, t.MemberNames, err = openArchive(input, options)
 	} else {
@@ -80,6 +83,24 @@ func OpenText(input io.Reader, options TextOptions) (*Text, error) {
 	}
 	t.source = text
 	return t, nil
+}
+
+// skipLeadingZeros skips the zero bytes that precede the rows of a program which has kept its offset in a truncated file. No encoding
+// starts with four.
+func skipLeadingZeros(buffered *bufio.Reader, checkCanceled func() error) error {
+	if start, _ := buffered.Peek(4); string(start) != "\x00\x00\x00\x00" {
+		return nil
+	}
+	for checkCanceled == nil || checkCanceled() == nil {
+		start, err := buffered.Peek(buffered.Size())
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if count, _ := buffered.Discard(len(start) - len(bytes.TrimLeft(start, "\x00"))); count < buffered.Size() {
+			return nil
+		}
+	}
+	return checkCanceled()
 }
 
 func decodeStream(buffered *bufio.Reader, fallback encoding.Encoding) (content io.Reader, err error) {

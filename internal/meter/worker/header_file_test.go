@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/forecasting/readings"
+)
+
+func TestFileWithoutAHeaderContinuesUnderTheLastOne(t *testing.T) {
+	t.Parallel()
+	rows := listRows(3, 15*time.Minute, func(start time.Time) string { return start.UTC().Format(wallClockLayout) + ";250,0\n" })
+	for _, prefix := range []string{"", strings.Repeat("\x00", 2<<20), "5;250,0\n"} {
+		f := newHomeFixture(t)
+		f.selectZone("America/Phoenix")
+		f.replaceRows("All times are in UTC\r\ntimestamp;import_wh\r\n", rows[:97])
+		f.replaceRows("", nil)
+		f.replaceRows(prefix, rows[97:200])
+		f.restartWorker()
+		f.replaceRows(prefix, rows[200:])
+		f.expectHours(72)
+		if last := f.history.series[0].hours[71].hour; last != getClockHour(midnight)-1 {
+			t.Errorf("the last hour is %v, expected the one before midnight", last.getStart(time.UTC))
+		}
+		if warnings := strings.Join(f.report.ReadingsWarnings, "\n"); strings.Contains(warnings, "line 1: the row is skipped") != strings.HasPrefix(prefix, "5") {
+			t.Errorf("the warnings are %q, expected one for line 1 only if that is torn", warnings)
+		}
+	}
+}
+
+func TestOutdatedHeaderIsNotUsed(t *testing.T) {
+	t.Parallel()
+	rows := listRows(3, 15*time.Minute, formatQuarterHour)
+	for name, change := range map[string]func(*homeFixture){
+		"unreadable header":   func(f *homeFixture) { f.replaceRows("first,second\n", rows[96:192]) },
+		"header without rows": func(f *homeFixture) { f.replaceRows("timestamp,value\n", nil) },
+		"second header":       func(f *homeFixture) { f.replaceRows(strings.Join(rows[:96], "")+"timestamp,kw\n", rows[96:192]) },
+		"other path": func(f *homeFixture) {
+			f.ReadingsPath += "2"
+			f.restartWorker()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHomeFixture(t)
+			f.replaceRows(readingsHeader, rows[:96])
+			change(f)
+			f.replaceRows("", rows[192:])
+			f.restartWorker()
+			if f.expectHours(24); f.report.ReadingsError == "" {
+				t.Error("the report has no error")
+			}
+		})
+	}
+}
+
+func TestHeaderOfTimestampsIsNotReused(t *testing.T) {
+	t.Parallel()
+	f, header := newHomeFixture(t), "channel"
+	for _, r := range listReadings(midnight.AddDate(0, 0, -1), midnight, time.Hour) {
+		header += "," + r.Start.Format(time.RFC3339)
+	}
+	f.Readings = readings.Options{Unit: "kWh"}
+	f.restartWorker()
+	f.replaceRows(header+"\n", []string{"import" + strings.Repeat(",1", 24) + "\n"})
+	f.replaceRows("", []string{"import" + strings.Repeat(",2", 24) + "\n"})
+	f.expectHours(24)
+}
+
+func TestErasureRemovesTheStoredHeader(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.replaceRows("Customer: Occupant\n"+readingsHeader, listRows(1, 15*time.Minute, formatQuarterHour))
+	f.replaceRows("", nil)
+	hasTitle := func() bool {
+		content, _ := os.ReadFile(filepath.Join(f.StateDirectory, "history-header"))
+		return strings.Contains(string(content), "Occupant")
+	}
+	if !hasTitle() {
+		t.Fatal("the title is not stored")
+	}
+	if requireNoError(t, EraseHistory(f.StateDirectory, f.now, time.Time{})); hasTitle() {
+		t.Error("the erasure has left the title")
+	}
+	if f.replaceRows("", nil); hasTitle() {
+		t.Error("the worker has stored the title again")
+	}
+}

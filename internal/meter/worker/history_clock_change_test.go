@@ -1,0 +1,137 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"blindcohort/internal/forecasting/readings"
+)
+
+const wallClockLayout = "2006-01-02 15:04"
+
+// listClockChangeRows formats the times from 6 hours before the change of the clocks of zoneName that follows month, until 6 hours after
+// it. computeValue gets the hours since the change.
+func listClockChangeRows(t *testing.T, zoneName string, month time.Month, layout string, step time.Duration, computeValue func(hours float64) float64) (rows []string) {
+	zone, err := time.LoadLocation(zoneName)
+	requireNoError(t, err)
+	_, change := time.Date(2022, month, 1, 0, 0, 0, 0, zone).ZoneBounds()
+	for elapsed := -6 * time.Hour; elapsed <= 6*time.Hour; elapsed += step {
+		rows = append(rows, fmt.Sprintf("%s,%v\n", change.Add(elapsed).Format(layout), computeValue(elapsed.Hours())))
+	}
+	return rows
+}
+
+func listBerlinRegisterRows(t *testing.T, step time.Duration) []string {
+	return listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, step, func(hours float64) float64 { return 100 + hours })
+}
+
+func TestRegisterWithOnePassOfTheRepeatedHourHasNoWrongHour(t *testing.T) {
+	t.Parallel()
+	zone, err := time.LoadLocation("Europe/Berlin")
+	requireNoError(t, err)
+	options := readings.Options{TimeZone: zone, Values: readings.Cumulative}
+	for _, firstAbsentIndex := range []int{20, 22, 24} { // The first pass, a half of each, and the second pass are absent.
+		rows := slices.Delete(listBerlinRegisterRows(t, 15*time.Minute), firstAbsentIndex, firstAbsentIndex+4)
+		file, stream := newHomeFixture(t), newSpoolFixture(t, options)
+		file.Readings = options
+		file.restartWorker()
+		for index, row := range rows {
+			file.replaceRows(readingsHeader, rows[:index+1])
+			requireNoError(t, stream.appendToStream(readingsHeader, row))
+			requireNoError(t, stream.updateHistory(t.Context(), stream.now))
+		}
+		file.expectHours(9)
+		stream.expectHours(9)
+	}
+}
+
+func TestTrimmedRegisterWithoutTheSecondPassHasNoWrongHour(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), slices.Delete(listBerlinRegisterRows(t, time.Hour), 6, 7)
+	f.Readings.Values = readings.Cumulative
+	f.selectZone("Europe/Berlin")
+	for firstIndex := range 7 {
+		f.replaceRows(readingsHeader, rows[firstIndex:])
+		f.expectHours(9)
+	}
+}
+
+func TestRowsAfterTheStartOfTheSecondPassBelongToIt(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.selectZone("Europe/Berlin")
+	rows := listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, 15*time.Minute, func(hours float64) float64 {
+		if hours == -1 {
+			return 2
+		}
+		return 0.25
+	})
+	f.replaceRows(readingsHeader, slices.Delete(rows, 21, 24)) // The first pass has only its first row.
+	f.expectHours(11)
+}
+
+func TestRotationKeepsTheFirstOccurrenceInAZoneWithHalfHours(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.selectZone("Australia/Adelaide")
+	rows := listClockChangeRows(t, "Australia/Adelaide", time.April, time.RFC3339, 15*time.Minute, func(hours float64) float64 {
+		if hours >= 0 && hours < 1 {
+			return 0.75
+		}
+		return 0.25
+	})
+	f.replaceRows(readingsHeader, rows[:24])
+	for endIndex := 25; endIndex <= len(rows); endIndex++ {
+		f.replaceRows(readingsHeader, rows[24:endIndex])
+	}
+	f.expectHours(11, 2)
+}
+
+func TestTrimmedFileOfEndsKeepsItsHoursWithoutAZone(t *testing.T) {
+	t.Parallel()
+	for month, expectedHourCount := range map[time.Month]int{time.March: 13, time.October: 12} {
+		f := newHomeFixture(t)
+		f.Readings.Timestamps = readings.IntervalEnd
+		f.restartWorker()
+		rows := listClockChangeRows(t, "Europe/Berlin", month, time.RFC3339, time.Hour, func(hours float64) float64 { return 7 + hours })
+		f.replaceRows(readingsHeader, rows)
+		expected := f.loadSeries(f.Readings).hours
+		for firstIndex := range 10 {
+			f.restartWorker()
+			f.replaceRows(readingsHeader, rows[firstIndex:])
+			hours := f.loadSeries(f.Readings).hours
+			if len(hours) != expectedHourCount || !slices.EqualFunc(hours, expected, func(a, b storedHour) bool { return a.hour == b.hour && a.kWh == b.kWh }) || len(f.report.ReadingsWarnings) > 0 {
+				t.Fatalf("from row %d on, the hours are %v with the warnings %q, expected %v", firstIndex, hours, f.report.ReadingsWarnings, expected)
+			}
+		}
+	}
+}
+
+func TestTrimmedFileOfEndsWithoutTheSecondPassHasNoWrongHour(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.Readings.Timestamps = readings.IntervalEnd
+	f.selectZone("Europe/Berlin")
+	rows := listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, time.Hour, func(hours float64) float64 {
+		if hours == -1 {
+			return 5
+		}
+		return 1
+	})
+	rows = slices.Delete(rows, 6, 7)
+	f.replaceRows(readingsHeader, rows)
+	f.replaceRows(readingsHeader, rows[5:])
+	f.expectHours(12, 5)
+}
+
+func TestKnownIssueRotationAfterTheOnlyPassKeepsAWrongHour(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), slices.Delete(listBerlinRegisterRows(t, 15*time.Minute), 20, 24)
+	f.Readings.Values = readings.Cumulative
+	f.selectZone("Europe/Berlin")
+	f.replaceRows(readingsHeader, rows[:24])
+	f.replaceRows(readingsHeader, rows[24:])
+	f.expectHours(10, 2)
+}
