@@ -58,3 +58,4 @@ The simulated links have no send queue, so these runs do not test the window. Mo
 
 At full size on 32 cores, `narrowband.toml` **missed its limit**: 24.0% of the 3,941 eligible NB-IoT meters got a receipt, where 25% are required. The round took 572 s, of which check-in had 42, and one eligible meter was charged without a receipt.
 The model had predicted that removing the speedup costs three points, but the earlier rules did not run at this size beside it. The change stays, because a meter without a turn spends no budget.
+[Better probes](bugs/turns-withdrew-from-idle-segments.md) have since regained those points.

@@ -57,10 +57,10 @@ func computeTurnDelay(transferTime, window time.Duration, turnPosition float64) 
 	return time.Duration(max(turnPosition*float64(transferTime)-turnOverlap*float64(window), 0))
 }
 
-// waitForTurn is called when the uploads open, and returns when the meter may download the round key.
-func (p *participation) waitForTurn(ctx context.Context) error {
+// waitForTurn leaves the segment to the other meters for delay.
+func (p *participation) waitForTurn(ctx context.Context, delay time.Duration) error {
 	p.shard.Close()
-	return client.Sleep(ctx, p.turnDelay, p.getIdleHandler())
+	return client.Sleep(ctx, delay, p.getIdleHandler())
 }
 
 // computeTurnSilence returns the [client.Request.MaxSilence] of the ciphertext, or zero without a turn. Behind a long queue, TCP waits for

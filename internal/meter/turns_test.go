@@ -66,7 +66,7 @@ func TestMeterIsIdleUntilItsTurn(t *testing.T) {
 		m := &Meter{config: Config{OnIdle: func(context.Context) { idleCallCount++ }}, idling: newIdleLock()}
 		m.shard = client.New(client.Options{}).NewSession([]string{"replica.invalid:1"})
 		start := time.Now()
-		if err := (&participation{Meter: m, turnDelay: turnDelay}).waitForTurn(t.Context()); err != nil || time.Since(start) != turnDelay || idleCallCount == 0 {
+		if err := (&participation{Meter: m}).waitForTurn(t.Context(), turnDelay); err != nil || time.Since(start) != turnDelay || idleCallCount == 0 {
 			t.Errorf("the wait ended with %v after %v and %d calls of OnIdle, expected %v and some calls", err, time.Since(start), idleCallCount, turnDelay)
 		}
 	})

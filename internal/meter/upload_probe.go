@@ -8,10 +8,20 @@ import (
 	"blindcohort/internal/protocol/client"
 )
 
+// journal/bugs/turns-withdrew-from-idle-segments.md has the measurements of these constants.
+const (
+	// A turn whose upload does not fit probes again after probeRetryDelay, unless its rate would have to rise by more than maxRateIncrease.
+	probeRetryDelay, maxRateIncrease = 45 * time.Second, 3
+	// Even the shortest round trip may have been queued, so at most maxRoundTripTime and a probe's duration over roundTripDivisor count as one.
+	// An upload of 20 probes is then underestimated by at most 40 s, the reserve of a window of 8 minutes.
+	maxRoundTripTime, roundTripDivisor = 2 * time.Second, 3
+)
+
 // checkUploadFits reports whether the meter may charge its budget, and updates offer. The uploads must still be open, with time for
 // uploadSize bytes. Only the link and the server decide that, never the readings or the group.
 //
 // The estimate assumes no gain from turns that end meanwhile. With equal shares, a turn that fits then implies that all earlier ones still fit.
+// A turn that does not fit waits for such a gain, and measures it.
 func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, keySize, uploadSize int) (bool, error) {
 	keyTime, uploadTime := p.device.Client.EstimateTransferTime(keySize), p.device.Client.EstimateTransferTime(uploadSize)
 	fitsWindow := func() bool { return uploadTime <= time.Until(offer.deadline) }
@@ -23,12 +33,25 @@ func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, ke
 	}
 	// Earlier turns fill the uplink of a segment, and leave its downlink idle if the directions have separate channels.
 	if err == nil && fitsWindow() && p.checkIn.TakesTurn {
-		var probeTime time.Duration
-		probeTime, err = p.sendUploadProbe(ctx, offer, protocol.MaxProbeSize)
-		uploadTime = probeTime / protocol.MaxProbeSize * time.Duration(uploadSize)
+		uploadTime, err = p.measureUploadTime(ctx, offer, uploadSize)
+	}
+	for err == nil && !fitsWindow() && p.checkIn.TakesTurn && uploadTime/maxRateIncrease <= time.Until(offer.deadline)-probeRetryDelay {
+		if err = p.waitForTurn(ctx, probeRetryDelay); err == nil {
+			_, err = p.sendUploadProbe(ctx, offer, 0) // the measurement must not include the handshakes
+		}
+		if err == nil {
+			uploadTime, err = p.measureUploadTime(ctx, offer, uploadSize)
+		}
 	}
 	offer.byteTime = uploadTime / time.Duration(uploadSize)
 	return err == nil && fitsWindow(), ignoreMissedPhase(err)
+}
+
+// measureUploadTime returns the time of uploadSize bytes at the rate of a probe. The probe's round trip does not grow with the size.
+func (p *participation) measureUploadTime(ctx context.Context, offer *keyOffer, uploadSize int) (time.Duration, error) {
+	probeTime, err := p.sendUploadProbe(ctx, offer, protocol.MaxProbeSize)
+	roundTripTime := min(p.device.Client.GetMinRoundTripTime(), maxRoundTripTime, probeTime/roundTripDivisor)
+	return (probeTime - roundTripTime) / protocol.MaxProbeSize * time.Duration(uploadSize), err
 }
 
 // sendUploadProbe sends size bytes, and returns the duration of the attempt that was answered. It copies the answer's headers to offer.

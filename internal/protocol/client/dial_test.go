@@ -55,3 +55,29 @@ func TestDialerConnectsToNoFurtherAddressDuringAnIdleCall(t *testing.T) {
 		_, _ = New(Options{Dial: dial}).dialAddress(t.Context(), request, time.Minute) // returns the error of dial
 	})
 }
+
+func TestMinRoundTripTimeExcludesIdleCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialTime time.Duration
+		client := New(Options{TLS: &tls.Config{ServerName: "replica.invalid"}, Dial: func(context.Context, string) (net.Conn, error) {
+			time.Sleep(dialTime)
+			near, far := net.Pipe()
+			return near, far.Close()
+		}})
+		for _, step := range []struct {
+			dialTime, expected time.Duration
+			onIdle             func(context.Context)
+		}{
+			{dialTime: 2 * time.Second, onIdle: func(context.Context) { time.Sleep(time.Minute) }},
+			{dialTime: 3 * time.Second, expected: 3 * time.Second},
+			{dialTime: 2 * time.Second, expected: 2 * time.Second},
+			{dialTime: 9 * time.Second, expected: 2 * time.Second},
+		} {
+			dialTime = step.dialTime
+			_, _ = client.connect(t.Context(), &Request{OnIdle: step.onIdle}, time.Hour, time.Hour) // only the TLS handshake fails
+			if actual := client.GetMinRoundTripTime(); actual != step.expected {
+				t.Errorf("the round trip is %v after a dial of %v, expected %v", actual, step.dialTime, step.expected)
+			}
+		}
+	})
+}
