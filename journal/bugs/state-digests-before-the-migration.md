@@ -18,6 +18,6 @@ to it in a temporary state machine, and adds its own digest. Different terms or 
 
 **Cost.** Until its group has an ID, a start restores its snapshot once more for each member, and answers no queries meanwhile. Groups with an ID pay 4 bytes per message.
 
-**Limit.** If every member's snapshot is already past the foreign position, nobody can compute that digest. The foreign member then counts as an old disk, and the leader's snapshot replaces its state.
+**Limit.** If every member's snapshot is already past the foreign position, nobody can compute that digest. The foreign member then counts as an old disk, and the leader's snapshot replaces its state. A [copy of its directory](upgrade-erased-a-foreign-disk.md) now remains.
 
 **Tests.** `TestForeignSnapshotAtTheSamePositionIsRefused`, `TestForeignSnapshotAtTheSnapshotIndexIsRefused` and the case "same term" of `TestForeignSnapshotInsideTheLogIsRefused` failed without the comparison.

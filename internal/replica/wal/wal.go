@@ -47,7 +47,8 @@ type Log struct {
 	last    trailer
 	err     error // of the failed Append after which the disk's content is unknown
 
-	hasLossMarker bool
+	hasLossMarker  bool
+	hasPendingCopy bool // see upgrade_copy.go
 
 	mutex           sync.Mutex
 	segments        []*segment // oldest first; only Append modifies them, under mutex
@@ -111,6 +112,9 @@ func (l *Log) recover() (core.DiskState, error) {
 	}
 	if err != nil {
 		return state, err
+	}
+	if err := l.loadUpgradeCopy(len(r.diskVersions) > 0); err != nil {
+		return state, fmt.Errorf("copy the directory before its upgrade: %w", err)
 	}
 	if err := l.loadLossMarker(state.HasLostState); err != nil {
 		return state, err
@@ -181,6 +185,9 @@ func (l *Log) appendBatch(writes []core.Write) error {
 	}
 	var locations []entryLocation
 	for _, write := range writes {
+		if err := l.resolveUpgradeCopy(&write); err != nil {
+			return err
+		}
 		if write.Snapshot != nil {
 			if err := l.options.writeSnapshot(write.Snapshot); err != nil {
 				return err
