@@ -20,6 +20,8 @@ const (
 	// A peer's report is late after lateReportTicks. After silenceTicks, the peer counts as down instead.
 	lateReportTicks = 2 * healthIntervalTicks
 	silenceTicks    = 25
+	// A report is outdated once a majority has reported outdatedReportTicks after it.
+	outdatedReportTicks = 4 * silenceTicks
 	// slownessFactor is how many times slower than the reference a link or disk must be. A healthy leader of three
 	// members divides its link by two.
 	slownessFactor = 6
@@ -287,13 +289,24 @@ func (c *Core) sendHealthReports(voterIDs []uint64) {
 	}
 }
 
-// updateDegradedMembers counts each voter's last report however old it is, because a degraded member receives few.
-// If a suspecting member fails, the others withdraw their suspicions.
+// isReportOutdated compares the report of peer with the others, and not with the time, because a degraded member receives few.
+func (c *Core) isReportOutdated(peer *peerHealth, voterCount int) bool {
+	laterCount := 0
+	for _, other := range c.health.peers {
+		if other.reportTick >= peer.reportTick+outdatedReportTicks {
+			laterCount++
+		}
+	}
+	return laterCount > voterCount/2
+}
+
+// updateDegradedMembers counts each voter's last report, unless that is outdated. If a member fails, the others withdraw the
+// suspicions that would leave no majority. They may withdraw different ones, so the failed member's must end too.
 func (c *Core) updateDegradedMembers(voterIDs []uint64) {
 	health := &c.health
 	suspicions := slices.Clone(health.suspicions)
 	for _, id := range voterIDs {
-		if peer := health.peers[id]; peer != nil {
+		if peer := health.peers[id]; peer != nil && !c.isReportOutdated(peer, len(voterIDs)) {
 			suspicions = append(suspicions, peer.report.Suspicions...)
 		}
 	}

@@ -261,6 +261,34 @@ func TestDegradedMemberReturnsWhenAnotherFails(t *testing.T) {
 	})
 }
 
+func TestOneOfTwoDegradedMembersReturnsWhenAThirdFails(t *testing.T) {
+	runScenarioWithSeeds(t, 4, 5, func(w *world, leader *machine, followers []*machine) {
+		healthy, failing, lossy, slow := followers[0], followers[1], followers[2], followers[3]
+		reportClients := func(m *machine, lossPermille, busyCount uint32) {
+			m.process.core.ReportClients(core.ClientCounts{TotalCount: 100, LossPermille: lossPermille, BusyCount: busyCount})
+		}
+		for _, m := range w.machines {
+			reportClients(m, 0, 0)
+		}
+		reportClients(lossy, 250, 0)
+		reportClients(slow, 0, 50)
+		w.runUntil("two members divert their clients", 10*time.Second, func() bool {
+			return lossy.process.status.DivertsClients && slow.process.status.DivertsClients
+		})
+		// Each of the two remaining healthy members now has its newest evidence against another suspect.
+		reportClients(leader, 0, 10)
+		reportClients(healthy, 60, 0)
+		w.runFor(time.Second)
+		failing.killAndDisconnect()
+		hasMajority := func() bool { return lossy.process.core.AdmitsClients() || slow.process.core.AdmitsClients() }
+		w.runUntil("a majority admits clients", 7*time.Second, hasMajority)
+		for range 60 {
+			w.runFor(time.Second)
+			require(hasMajority(), "a majority admits clients", "members %d and %d are both degraded again", lossy.id, slow.id)
+		}
+	})
+}
+
 // Stolen keys choose their member, and can start and end their transfers at will.
 func TestClientsThatChangeTheirTargetDegradeOneMemberPerHoldTime(t *testing.T) {
 	const targetSteps = 3 * stepsPerSecond
