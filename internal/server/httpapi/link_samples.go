@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"hash/maphash"
 	"maps"
 	"math"
@@ -22,6 +23,8 @@ type linkSamples struct {
 	seed    maphash.Seed
 	maxHash uint64 // of a sampled meter; halves whenever the sample exceeds maxLinkSampleCount
 	meters  map[int]linkSample
+
+	firstCursor *protocol.Cursor // of the first measurement
 }
 
 type linkSample struct {
@@ -73,6 +76,15 @@ func (s *linkSamples) countMeters(cursor protocol.Cursor, measure func(*Progress
 	return counts
 }
 
+// hasMissedOpening reports whether the round of cursor was already open at the first call. The sample then has only the meters
+// that were unfinished at the replica's start, which are the slow ones.
+func (s *linkSamples) hasMissedOpening(cursor protocol.Cursor) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.firstCursor = cmp.Or(s.firstCursor, &cursor)
+	return s.firstCursor.Round == cursor.Round && s.firstCursor.Phase != protocol.PhaseIdle
+}
+
 // SampleLink offers the call's connection to [Admission.MeasureLinks]. id names the meter that the caller has authenticated in round.
 func (c *Call) SampleLink(round protocol.RoundID, id int) {
 	if conn := getMeterConn(c.request); conn != nil {
@@ -81,6 +93,10 @@ func (c *Call) SampleLink(round protocol.RoundID, id int) {
 }
 
 // MeasureLinks describes the meters that were sampled in the round of cursor, which is the replica's.
+// The first call must come when the replica has caught up. If a round is open then, it has no sample.
 func (a *Admission) MeasureLinks(cursor protocol.Cursor) replica.ClientCounts {
+	if a.linkSamples.hasMissedOpening(cursor) {
+		return replica.ClientCounts{}
+	}
 	return a.linkSamples.countMeters(cursor, func(progress *Progress) sendqueue.Delivery { return sendqueue.MeasureDelivery(progress.socket) })
 }

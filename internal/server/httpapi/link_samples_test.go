@@ -60,3 +60,17 @@ func TestLinkSampleIgnoresLossDuringTheUploads(t *testing.T) {
 		t.Errorf("the counts are %+v, expected %+v", actual, expected)
 	}
 }
+
+func TestReplicaThatStartsDuringARoundHasNoLinkSampleOfIt(t *testing.T) {
+	for startPhase, expectedCount := range map[protocol.Phase]uint32{protocol.PhaseIdle: 1, protocol.PhaseCheckIn: 0, protocol.PhaseUpload: 0} {
+		admission := new(Admission)
+		admission.MeasureLinks(protocol.Cursor{Round: 1, Phase: startPhase})
+		for round, expected := range []uint32{expectedCount, 1} {
+			cursor := protocol.Cursor{Round: protocol.RoundID(1 + round), Phase: protocol.PhaseUpload}
+			admission.linkSamples.addConnection(cursor.Round, 0, new(Progress))
+			if actual := admission.MeasureLinks(cursor).TotalCount; actual != expected {
+				t.Errorf("after a start in phase %v, round %d has a sample of %d meters, expected %d", startPhase, cursor.Round, actual, expected)
+			}
+		}
+	}
+}
