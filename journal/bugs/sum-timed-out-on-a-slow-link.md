@@ -8,7 +8,7 @@ a shard to the coordinator, a round with 300 of 300 receipts stayed in the seal 
 **Fix.** These transfers may take 30 s, and time out after 2 s without progress. A silent replica or a link that drops large packets therefore
 costs about as much time as before. A bound remains, because the leader takes no other step during a fetch, and only a timeout makes it try another path.
 
-Directives keep their 2 s. With the same limits on the links from the coordinator to the shard, both rounds were published.
+Directives kept their 2 s [at first](directive-timed-out-on-a-slow-link.md). With the same limits on the links from the coordinator to the shard, both rounds were published.
 
 **Test.** `TestSumIsFetchedOverASlowLink` times out after 2 s without the fix. `TestFetchFromASilentReplicaTimesOutEarly` covers the stall, and
 `TestKnownIssueSumOnAVerySlowLinkTimesOut` the remaining bound.

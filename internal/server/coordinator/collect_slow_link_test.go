@@ -43,6 +43,7 @@ type sumFixture struct {
 	members           []replica.Member
 	networks          []*nettest.Network
 	rangeRequestCount atomic.Int64
+	directiveCount    atomic.Int64
 }
 
 func runSumFixture(t *testing.T, replicas []sumReplica, run func(*testing.T, *sumFixture)) {
@@ -85,6 +86,13 @@ func (f *sumFixture) newHandler(model sumReplica) http.Handler {
 	route := httpapi.NewRouter(mux)
 	route(control.RouteRelay, func(ctx context.Context, call *httpapi.Call) error {
 		return call.RelayToMember(ctx, f.peers, control.FormatShardGroup(0), f.members)
+	})
+	route(control.RouteDirective, func(ctx context.Context, call *httpapi.Call) error {
+		err := call.ReadMessage(ctx, control.MaxMessageSize, new(control.Directive))
+		if err == nil {
+			f.directiveCount.Add(1)
+		}
+		return err
 	})
 	route(control.RouteSum, func(_ context.Context, call *httpapi.Call) error {
 		if model.isRestarting {

@@ -61,6 +61,11 @@ func (s *pathSelector) recordRequest(now time.Time, path replicaPath, err error)
 func callReplica[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	return callSelectedPath(ctx, m, group, peerAddress, call)
+}
+
+// callSelectedPath is [callReplica] without its timeout.
+func callSelectedPath[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	m.mutex.Lock()
 	selector := m.findPathSelector(group, peerAddress)
 	path := selector.selectPath(time.Now())
