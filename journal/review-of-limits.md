@@ -45,3 +45,11 @@ The coordinator must then exceed the ten minutes or seal without that upload.
 
 This proves that the loss exists, but not its size. Today the whole upload follows the charge. Sending it under a key of the meter's own, and charging before that key is disclosed, would leave one packet. The record's encrypted counts
 and the proof would have to wait for that key too, and the ledger would need a state for an upload that is saved but not charged. That is not built. It would also fix a replica's late failure, which is therefore listed as an open bug.
+
+## A meter whose machines are all lost
+
+The developer of [the fallback to the lease](bugs/meter-ignored-its-lease-addresses.md) wrote this argument, and nobody has reviewed it.
+
+A meter learns only from connections that it opens, to the addresses in its `--server` and its last lease, and it now tries all of them. Take two histories in which none of those answers again, and in which the cluster
+has moved to different addresses. The meter's input is equal in both, so it dials the same addresses, and an operator can choose others. Searching for the cluster would let a server's name or a scan reach the home's network.
+A third party that names the new address is one more machine that can be lost, and a host name whose record the operator changes already is one. Nothing is lost or charged, and the meter keeps forecasting with its last models.

@@ -101,12 +101,21 @@ func (m *Meter) listShardAddresses() []string {
 
 // alternateAddresses moves a meter that reaches none of its addresses from its shard to the other servers, or back. The
 // directory is not signed, and may be false or outdated; or the shard may return while the other servers are gone.
+// Every second fallback adds the lease's remaining addresses, which may be the only live ones, or silent ones that delay the others.
 func (m *Meter) alternateAddresses() {
-	addresses := slices.Concat(m.config.Servers, m.view.directory.Coordinator)
-	if slices.Equal(m.shard.GetAddresses(), addresses) {
-		addresses = m.listShardAddresses()
+	shard, fallback := m.listShardAddresses(), slices.Concat(m.config.Servers, m.view.directory.Coordinator)
+	extended := slices.Concat(fallback, slices.DeleteFunc(slices.Clone(m.getLease().Addresses), func(address string) bool {
+		return slices.Contains(fallback, address) || slices.Contains(shard, address)
+	}))
+	current := m.shard.GetAddresses()
+	// Without a directory, the first two lists can be equal.
+	if slices.Equal(current, extended) || slices.Equal(current, fallback) && !slices.Equal(current, shard) {
+		m.shard.SetAddresses(shard)
+	} else if m.fallbackCount++; m.fallbackCount%2 == 0 {
+		m.shard.SetAddresses(extended)
+	} else {
+		m.shard.SetAddresses(fallback)
 	}
-	m.shard.SetAddresses(addresses)
 }
 
 // directoryTimeout leaves time for a silent replica of the coordinator.

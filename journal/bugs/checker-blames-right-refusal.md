@@ -10,3 +10,5 @@ answers of 404, and names the rounds for which it has no evidence. The coordinat
 an external cluster, whose faults are not recorded. It costs nothing.
 
 **Test.** `TestOnlyALostMajorityExcusesARefusal`.
+
+**Repeated.** All three disks of a shard returned stale during the uploads of one round, and at the close of another. Both were refused, and `check` reported no violation.

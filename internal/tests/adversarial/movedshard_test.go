@@ -76,3 +76,44 @@ func TestMeterDialsItsShardAgainAfterALongOutage(t *testing.T) {
 		})
 	}
 }
+
+// From the fifth minute on, the configured server, the coordinator and the shard that the meter knows are gone. The cluster has moved to newAddress.
+func runMeterWhileTheClusterMoves(t *testing.T, newAddress string) (hasFollowed bool) {
+	getRecording(t).attested.resume(t, func(s *script) {
+		config := s.newConfig(s.findTargetMeter())
+		s.openRound(s.signTask(s.t, s.task.Policy.Sequence+1), 1)
+		s.announcement.Phase = protocol.PhaseIdle
+		start, answer := time.Now(), config.Network.Intercept
+		config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+			if time.Since(start) >= 5*time.Minute && request.Address != newAddress {
+				return client.Response{}, syscall.ECONNREFUSED
+			}
+			request.Address = serverAddress
+			return answer(ctx, request, send)
+		}
+		booted, err := meter.New(config)
+		requireNoError(s.t, err)
+		s.runMeterFor(booted, 5*time.Minute)
+		s.openRound(&s.task, 2)
+		s.announcement.Phase = protocol.PhaseIdle
+		s.announcement.Directory = protocol.Directory{Coordinator: []string{newAddress}, Shards: [][]string{{newAddress}}}
+		s.runMeterFor(booted, 12*time.Hour)
+		_, bundle := booted.GetBundle()
+		hasFollowed = bundle.Version == s.round.ID
+	})
+	return hasFollowed
+}
+
+func TestMeterFindsTheClusterAtAnotherAddressOfItsLease(t *testing.T) {
+	t.Parallel()
+	if !runMeterWhileTheClusterMoves(t, retiredAddress) {
+		t.Errorf("the meter has not fetched the next bundle from %s", retiredAddress)
+	}
+}
+
+func TestKnownIssueMeterThatKnowsOnlyLostMachinesIsCutOff(t *testing.T) {
+	t.Parallel()
+	if runMeterWhileTheClusterMoves(t, "unlisted.invalid:1") {
+		t.Error("the meter has found an address that its lease does not list")
+	}
+}
