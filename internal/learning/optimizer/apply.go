@@ -67,24 +67,29 @@ func (s *State) Apply(round uint32, totals []Total, mechanism Mechanism) []SlotM
 	clipNorm := mechanism.ClipNorm
 	metrics := make([]SlotMetrics, len(s.slots))
 	gradients, residuals := make([][]float32, len(s.slots)), make([][]float32, len(s.slots))
+	squaredNorms := make([]float64, len(s.slots))
 	for index, total := range totals[:min(len(totals), len(s.slots))] {
 		if len(total.Values) != s.recipe.GetUploadDimension() || total.Count <= 0 || clipNorm <= 0 {
 			continue
 		}
 		size := float64(total.Count) / float64(clipNorm)
 		mean := decodeMean(total.Values, size, round, clipNorm)
+		if s.hasSignatures() { // Without them, the slots share no model after the shared phase.
+			squaredNorms[index] = s.estimateSquaredNorm(mean, size, mechanism)
+		}
 		if s.recipe.HalvesGradients {
 			mean = rotation.Expand(mean, s.recipe.WeightCount, round)
 		}
 		gradients[index], residuals[index] = mean[:s.recipe.WeightCount], mean[s.recipe.WeightCount:][:s.recipe.SignatureCount]
 		metrics[index] = SlotMetrics{Released: true, Size: size, Loss: float64(recipe.DecodeLoss(mean[len(mean)-1]))}
 	}
-	pooled := poolGradients(gradients, metrics)
+	influences := computeInfluences(squaredNorms, metrics)
+	pooled := poolGradients(gradients, metrics, influences)
 	if pooled == nil {
 		return metrics
 	}
 	if s.hasSignatures() {
-		s.stepDifferences(round, pooled, gradients)
+		s.stepDifferences(round, pooled, gradients, influences, computeSharedInfluence(influences, metrics))
 		s.moveCentroids(round, residuals, metrics, mechanism)
 		return metrics
 	}
@@ -117,18 +122,18 @@ func decodeMean(values []int32, size float64, round uint32, clipNorm int) []floa
 	return mean
 }
 
-// poolGradients returns the mean of the released gradients, weighted by size, or nil if there is none.
-func poolGradients(gradients [][]float32, metrics []SlotMetrics) []float32 {
+// poolGradients returns the mean of the released gradients, weighted by size and influence, or nil if there is none.
+func poolGradients(gradients [][]float32, metrics []SlotMetrics, influences []float64) []float32 {
 	var totalSize float64
-	for _, slot := range metrics {
-		totalSize += slot.Size
+	for index, slot := range metrics {
+		totalSize += float64(slot.Size * influences[index])
 	}
 	var pooled []float32
 	for index, gradient := range gradients {
 		if pooled == nil && gradient != nil {
 			pooled = make([]float32, len(gradient))
 		}
-		addScaled(pooled, float32(metrics[index].Size/totalSize), gradient)
+		addScaled(pooled, float32(metrics[index].Size*influences[index]/totalSize), gradient)
 	}
 	return pooled
 }

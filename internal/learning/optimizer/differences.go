@@ -49,17 +49,17 @@ func (s *State) CopyMeanModel() []float32 {
 }
 
 // stepDifferences trains the shared model on the pooled gradient, and each difference on its slot's gradient less that.
-// A refused slot keeps its difference.
-func (s *State) stepDifferences(round uint32, pooled []float32, gradients [][]float32) {
+// The influences multiply the rates. A refused slot keeps its difference.
+func (s *State) stepDifferences(round uint32, pooled []float32, gradients [][]float32, influences []float64, sharedInfluence float32) {
 	r, previous := &s.recipe, slices.Clone(s.shared.weights)
-	s.shared.applyGradient(pooled, s.describeStep(scheduleRate(r.SharedRate, round, 0, r.RoundCount)))
-	differenceStep := stepSettings{scheduleRate(r.GroupRate, round, r.SharedRoundCount, r.RoundCount), differenceMomentum, differenceDecay, 2 * r.WeightLimit}
+	s.shared.applyGradient(pooled, s.describeStep(sharedInfluence*scheduleRate(r.SharedRate, round, 0, r.RoundCount)))
+	groupRate := scheduleRate(r.GroupRate, round, r.SharedRoundCount, r.RoundCount)
 	for index, gradient := range gradients {
 		model := &s.slots[index]
 		addScaled(model.weights, -1, previous)
 		if gradient != nil && !r.IsSharedRound(round) {
 			addScaled(gradient, -1, pooled)
-			model.applyGradient(gradient, differenceStep)
+			model.applyGradient(gradient, stepSettings{float32(influences[index]) * groupRate, differenceMomentum, differenceDecay, 2 * r.WeightLimit})
 		}
 		for position, weight := range s.shared.weights {
 			model.weights[position] = clampWeight(weight+model.weights[position], r.WeightLimit)
