@@ -17,10 +17,16 @@ func readDelimited(text *csvfile.Text, c *collector) error {
 		options: &c.Options,
 		bestErr: fmt.Errorf("%w: expected columns such as meter_id,timestamp,kwh, or a NEM12 or Green Button file", csvfile.ErrNoHeader),
 	}
-	second := findSecondHeader(text, &c.Options)
-	rows, err := text.FindHeader(search.isHeader)
-	if search.hasOnlyValues(err) && len(c.previousTail.Header) > 0 {
-		rows, err = text.UseHeader(c.previousTail.Header, search.isHeader)
+	var (
+		second secondHeader
+		rows   *csvfile.Rows
+		err    error
+	)
+	if stored := c.previousTail.Header; len(stored) > 0 && lacksHeader(text, stored, &c.Options) {
+		rows, err = text.UseHeader(stored, search.isHeader)
+	} else {
+		second = findSecondHeader(text, &c.Options)
+		rows, err = text.FindHeader(search.isHeader)
 	}
 	switch {
 	case errors.Is(err, csvfile.ErrNoHeader):
@@ -99,11 +105,6 @@ func (h *headerSearch) isHeader(row []string, line int, separator rune) bool {
 		h.bestErr, h.bestScore = fmt.Errorf("line %d: header %.200q: %w", line, text, err), score
 	}
 	return false
-}
-
-// hasOnlyValues reports whether the search, which has ended with err, has seen no row of names.
-func (h *headerSearch) hasOnlyValues(err error) bool {
-	return errors.Is(err, csvfile.ErrNoHeader) && h.bestScore == 0
 }
 
 // scoreHeader ranks a row that failed as a header with err. One with a time column ranks first, and

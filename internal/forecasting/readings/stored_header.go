@@ -22,12 +22,12 @@ func UpdateHeader(ctx context.Context, path string, options Options, previous []
 	}
 	defer input.Close()
 	text, err := newCollector(settings{Options: options, checkCanceled: ctx.Err}).openText(input)
-	if err != nil {
+	if err != nil || lacksHeader(text, previous, &options) {
 		return previous
 	}
 	head, search := slices.Clone(text.Head), headerSearch{options: &options}
 	rows, err := text.FindHeader(search.isHeader)
-	if search.hasOnlyValues(err) || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return previous
 	} else if err != nil {
 		return nil
@@ -42,4 +42,39 @@ func UpdateHeader(ctx context.Context, path string, options Options, previous []
 		return nil
 	}
 	return bytes.Join(lines[:rows.Line], nil)
+}
+
+// lacksHeader reports whether text starts with rows that continue the header stored. It has no row of names then, or repeats
+// that header below a row, as after a restart of the logger. It consumes nothing of text.
+func lacksHeader(text *csvfile.Text, stored []byte, options *Options) bool {
+	search, hasHeader := headerSearch{options: options}, false
+	_, _ = text.FindHeader(func(row []string, line int, separator rune) bool { // it accepts no row
+		hasHeader = hasHeader || search.isHeader(row, line, separator)
+		return false
+	})
+	if !hasHeader {
+		return search.bestScore == 0
+	}
+	titles, columns := cutLastLine(stored)
+	index := bytes.Index(text.Head, slices.Concat([]byte("\n"), columns))
+	if len(stored) == 0 || index < 0 {
+		return false
+	}
+	countRows := func(lines []byte) (count int) {
+		for line := range bytes.Lines(lines) {
+			if IsTimeHeader(line, options) {
+				return 0
+			} else if len(bytes.TrimSpace(line)) > 0 && HasTimestamp(columns, line, options) {
+				count++
+			}
+		}
+		return count
+	}
+	return countRows(titles) == 0 && countRows(text.Head[:index+1]) > 0 // A title may look like a row too.
+}
+
+// cutLastLine keeps the line feeds of lines.
+func cutLastLine(lines []byte) (earlier, last []byte) {
+	index := bytes.LastIndexByte(bytes.TrimSuffix(lines, []byte("\n")), '\n') + 1
+	return lines[:index], lines[index:]
 }

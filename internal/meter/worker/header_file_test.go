@@ -31,6 +31,23 @@ func TestFileWithoutAHeaderContinuesUnderTheLastOne(t *testing.T) {
 	}
 }
 
+func TestRowsAboveARepeatedHeaderAreNoTitles(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listRows(3, 15*time.Minute, formatQuarterHour)
+	f.replaceRows(readingsHeader, rows[:96])
+	f.replaceRows(strings.Join(rows[96:104], "")+readingsHeader, rows[104:192])
+	f.replaceRows(strings.Join(rows[192:200], "")+readingsHeader, rows[200:])
+	f.expectHours(72)
+}
+
+func TestTitleWithATimestampIsNoRow(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listRows(2, time.Hour, func(start time.Time) string { return formatRow(start, 1) })
+	f.replaceRows(formatRow(midnight.Add(-49*time.Hour), 24)+readingsHeader, rows[:24])
+	f.replaceRows(formatRow(midnight.Add(-25*time.Hour), 24)+readingsHeader, rows[24:])
+	f.expectHours(48)
+}
+
 func TestOutdatedHeaderIsNotUsed(t *testing.T) {
 	t.Parallel()
 	rows := listRows(3, 15*time.Minute, formatQuarterHour)
