@@ -49,7 +49,8 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	}{
 		{flags: []string{"--learner", fmt.Sprintf("python3 '%s/learner.py'", examples), "--training-time", "10s"}},
 		{flags: []string{"--learner", "sleep 1000"}, problemCodes: "training_failed", errorText: "raise --training-time"},
-		{flags: []string{"--learner", "false"}, problemCodes: "training_failed"},
+		{flags: []string{"--learner", "sh -c 'read -r request; exit 1'"}, problemCodes: "training_failed"},
+		{flags: []string{"--learner", "python3 missing.py", "--training-time", "10s"}, problemCodes: "misconfigured", errorText: "missing.py"},
 		{problemCodes: "misconfigured"},
 	}
 	for index := range homes {
@@ -70,7 +71,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	waitForHomes := s.StartHomes(ctx)
 	summary := s.WaitForSummary(ctx, round)
 	if waitForHomes(); summary.Outcome != control.Published || summary.ReceiptCount != len(s.Homes)+3 {
-		t.Fatalf("summary is %+v, expected a published round with the receipt of each meter that has a learner", summary)
+		t.Fatalf("summary is %+v, expected a published round with the receipt of each meter whose learner starts", summary)
 	}
 
 	var charge float64
@@ -79,7 +80,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 		status, codes := home.getStatus(ctx)
 		charge = max(charge, status.SpentEpsilon)
 		expectedOutcome, expectedCharge := meter.OutcomeReceipted, charge
-		if home.flags == nil {
+		if home.problemCodes == "misconfigured" {
 			expectedOutcome, expectedCharge = meter.OutcomeMisconfigured, 0
 		}
 		if codes != home.problemCodes || !strings.Contains(fmt.Sprint(status.Problems), home.errorText) ||
