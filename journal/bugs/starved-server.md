@@ -53,3 +53,13 @@ A queue of a second thus leaves 3.4 MB/s, which fits the time after the kill. Sh
 | A larger window | Its queue delays the heartbeats on a narrow link |
 | A window from the spacing of acknowledgments | A lost packet releases them in a burst, so a lossy narrow link would look fast |
 | No new uploads or keys while a replica's oldest commit is overdue | It is the likeliest fix, but nothing here could have measured it |
+
+The window is only part of that limit. At a round trip of 1 s, the same test lagged by:
+
+| Send buffer | With the window, s | Without it, s |
+|---|---|---|
+| Linux's default of 4 MiB | 12.1 | 9.4 |
+| 32 MiB | 6.2 | 1.0 |
+
+The default buffer alone allows 4.2 MB/s there, so no change of the window can remove the stall. A fix has to keep the slow server's queue short, or lower the log's rate.
+Measuring the least round trip again would also let two connections on a narrow link take each other's queue for the path's delay, which then grows until the heartbeats are late. That was reasoned, and not built.
