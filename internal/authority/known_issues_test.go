@@ -3,7 +3,10 @@ package authority
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"blindcohort/internal/protocol/identity"
 	"blindcohort/internal/tests/releasedtest"
 )
 
@@ -19,4 +22,21 @@ func TestKnownIssueCopyShrinksThePolicyBelowAnUnknownEnrollment(t *testing.T) {
 	}
 	task := mustSucceed(older.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
 	releasedtest.Check(t, task.CheckEnrollment(&credential))
+}
+
+// The lost directory's clock was an hour ahead.
+func TestKnownIssueCopyWithAnEarlierClockMissesARenewedCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, older := newRegistryWithCopy(t)
+		lost := identity.Keyring{RevokedNames: []identity.RevokedName{{Name: "operator", Sequence: uint32(time.Now().Add(time.Hour).Unix())}}}
+		releasedtest.Check(t, original.extendKeyring(&lost, original.authority.receiptSeed))
+		file := mustSucceed(original.authority.IssueOperator("operator"))
+		releasedtest.Check(t, older.RevokeCertificates(nil, []string{"operator"}))
+		mustSucceed(identity.ParseNode(file, older.GetTrust()))
+
+		releasedtest.Check(t, older.RevokeCertificates([][]byte{file}, nil))
+		if _, err := identity.ParseNode(file, older.GetTrust()); !errors.Is(err, identity.ErrCertificateRevoked) {
+			t.Errorf("after the revocation of its file, the certificate gets %v, expected %v", err, identity.ErrCertificateRevoked)
+		}
+	})
 }

@@ -95,3 +95,19 @@ func TestPhaseTimeOfARoundWithoutDecryptionIsIgnored(t *testing.T) {
 		})
 	}
 }
+
+// The link has been silent during four uploads, and may be fast again. An uncharged probe would show that.
+func TestKnownIssueSilentFaultsKeepAMeterOutForADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, ledger := &Meter{shard: client.New(client.Options{}).NewSession([]string{"replica.invalid:1"})}, Ledger{}
+		for range 4 {
+			ledger.LastRound++
+			m.view.version, m.proof.timing = ledger.LastRound, uploadTiming{deadline: time.Now().Add(time.Minute), initialSilentTime: -4 * time.Second}
+			m.recordLateness(&ledger, protocol.Errorf(protocol.Closed, "uploads have closed"))
+		}
+		time.Sleep(23 * time.Hour)
+		if !ledger.isUplinkTooSlow(ledger.LastRound+1, testUploadSize, time.Hour, false) {
+			t.Error("the issue no longer shows: the meter joins after 23 hours")
+		}
+	})
+}

@@ -93,3 +93,20 @@ func TestKnownIssueUnusualDenialOfDaylightSavingIsIgnored(t *testing.T) {
 		t.Errorf("start = %s, expected the known error of 08:00 instead of 09:00 in UTC", start)
 	}
 }
+
+// The export sensor fails from hour 100 to 200. The file equals one of an idle channel.
+func TestKnownIssueUnmarkedOutageOfASparseChannelCountsAsZero(t *testing.T) {
+	text := formatHourlyCells("import_kwh,export_kwh", func(hour int) (any, any) { return 2, selectText(hour >= 100 && hour < 200, "", "0.5") })
+	if kWh := readText(t, text, Options{SparseChannels: []string{"export_kwh"}}).GetHourly()[0].KWh[150]; kWh != 2 {
+		t.Errorf("the hour has %v kWh, expected the known 2 instead of 1.5", kWh)
+	}
+}
+
+// The file equals one of a fleet with right options, in the one home that has a further channel.
+func TestKnownIssueAmbiguousColumnsPassTheSettingsCheck(t *testing.T) {
+	text := formatHourlyCells("a_kwh,b_kwh", func(int) (any, any) { return 1, 2 })
+	_, readErr := Read(strings.NewReader(text), Options{})
+	if err := CheckSettings(t.Context(), writeFile(t, text), Options{}); err != nil || readErr == nil {
+		t.Errorf("the check's error is %v and the reader's is %v, expected only the latter", err, readErr)
+	}
+}

@@ -72,3 +72,12 @@ func TestUnitsRowOfDashesStatesNothing(t *testing.T) {
 		t.Errorf("the error is %v, expected the weather of the file without that row", err)
 	}
 }
+
+// The file is in J/cm², and equals one of darker days in W/m².
+func TestKnownIssueUnstatedUnitIsReadAsWatts(t *testing.T) {
+	t.Parallel()
+	expected, expectedErr := parseScaled("time,temperature_c,ghi (W/m²)", 0.36)
+	if actual, err := parseScaled("time,temperature_c,ghi", 0.36); err != nil || expectedErr != nil || !slices.Equal(actual.codes, expected.codes) {
+		t.Errorf("the errors are %v and %v, expected the same series as in W/m²", err, expectedErr)
+	}
+}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,16 @@ func upgradeToRegina(t *testing.T, start time.Time) *homeFixture {
 func TestKnownIssueZoneChangeAtTheUpgradeKeepsEarlierOffsets(t *testing.T) {
 	t.Parallel()
 	upgradeToRegina(t, time.Date(2022, time.October, 29, 0, 0, 0, 0, time.UTC)).expectHours(47)
+}
+
+// The owner deletes two days of wrong rows. The file equals an old copy that the logger has continued.
+func TestKnownIssueDaysOfDeletedRowsStayInTheHistory(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listRows(5, time.Hour, func(rowStart time.Time) string { return formatRow(rowStart, 1) })
+	f.Readings.IntervalMinutes = 60
+	f.restartWorker()
+	f.replaceRows(readingsHeader, rows)
+	f.expectHours(len(rows))
+	f.replaceRows(readingsHeader, slices.Concat(rows[:24], rows[72:]))
+	f.expectHours(len(rows))
 }
