@@ -35,20 +35,71 @@ Only the negative import was reproduced; the rest is argued from the code and th
 
 Five of these had a reason that was inaccurate or incomplete, and is now corrected: the key holders' quorums, the stolen keys, the meter's clock, the override and the register's clock.
 
+## The second review
+
+Another model that wrote none of the code examined the remaining rows, and those that were added after release 39375743. A fix that needs a new wire version counts as a fix.
+It ran every known-issue test, and reproduced the learner and the drift. The rest is argued from the code, and the fixes of the open bugs are not built.
+
+### Further arguments that failed
+
+| Row | Flaw in the argument | Fix | State |
+|---|---|---|---|
+| A learner's script or module is missing | It ends before it reads its input, so the readings are not the cause | Look whether it reads | [Fixed](bugs/missing-script-was-charged.md). A learner that refuses every request is open, and needs a marked request with synthetic readings |
+| Drift without seconds | With rows of two minutes, drift gives a step of three and a lost row one of four. Longer intervals were not affected | Accept that step | [Fixed](bugs/two-minute-drift-lost-hours.md). One minute is a limit |
+| A segment slows down after the charge | Only the last packet must follow the charge | [Charge before a key is disclosed](#a-link-that-slows-down-after-the-charge). That also spares most charges of absent meters | Open. It needs a wire version and a ledger format |
+| A rotation of the receipt key during the uploads | No stolen key need stay in use | The same late charge, since the refusal precedes the upload. The charge cannot be reused today, because the refused record has the encrypted counts | Open |
+| Silent faults keep a meter out for a day | The meters that take turns already measure their uplink without a charge | Probe before staying out. One probe is mostly a round trip on a fast link, so the comparison with a short phase needs measurements | Open |
+| Dealers cheat late key holders | That shares are not publicly verifiable is a choice of the design | A proof of correct encryption, at a cost in traffic | Open. It needs a wire version |
+| Complaints without proof | A member can prove what its share decrypts to | Disclose that deal's decryption key, with a proof of it. A false complaint then discards nothing | Open. It needs a wire version |
+| Unsigned requests for the round key | A meter of the roster can sign | Sign the request on a new connection | Open. It needs a wire version |
+| The authority's clock precedes a lost revocation | The two revocations need no order if the second covers every certificate | Revoke a name for good, and issue its successor under another. That changes `renew` and the recovery. `operator task` already warns of a clock that is an hour behind, but cannot know that the lost one was ahead | Open |
+| Two of the coordinator's clocks disagree | There are more witnesses: the times in the log, the shards' clocks, and the offset that each replica had while all three ran | Let every replica sample the others, and reject a clock that precedes the log | Open. A clock that jumps ahead at a reboot, without another machine, would remain a limit |
+| The spooler's syncs | The row's own remedy applies to the spooler, and standard input confirms no row | Sync at fixed times, also when idle. It costs flash wear, and the rows of one period in a power cut | Open. Other writers are a limit |
+| Outages of over four months | The mean gaps are equal, but each home knows its own | Upload the share of such homes and refuse the result, or let those homes upload zeros | Open |
+| A rotation after the only pass of the repeated hour | Each file alone is ambiguous, but the meter has read both, and stores the last rows | Apply the rule for a single pass to the joined rows, and void the stored hour | Open |
+
+### Further limits that hold
+
+| Row | Equal cases | Fixes considered, and why they fail |
+|---|---|---|
+| Both majorities return with disks from before the uploads | A power cut before them | Only meters know more, and one that returns presents its receipt. No round can wait for all of them |
+| A rebuilt cluster's spent epsilon, and the bound after lost tasks | Histories with different uploads or budgets that leave the same files | Any figure but the proved bound, or "unknown", is too low for one of them. Meters enforce their own budgets regardless |
+| A lost majority with a pending replacement | A completed replacement, [with one disk lost and one erased](bugs/absent-learner-blocks-reboot.md) | Going on loses confirmed commands in that case |
+| A copy or a log of record format 1 without a link to the group | Another deployment's disk | The release wrote no link. Accepting adopts foreign commands, and refusing loses nothing |
+| A directory with other peer addresses | A wrong flag beside the only copy of a command | Counting it as empty may record a loss that has not happened. The operator knows which it is |
+| A refused task's keyring is adopted | A real revocation, followed by a server that serves the older task | Keeping the revocation while accepting older keyrings would allow that rollback |
+| An earlier release's stored task | A meter that was offline since an unrecorded ancestor | Refusing strands that meter |
+| A machine with only older files | A deployment without the revocation | Serving nobody until a task arrives fails too, since the thief can supply an older task within its lease |
+| Slow stolen meters, or a claimed turn | Honest meters on weak links | Any earlier close cuts those off. A credential that certifies a slow link is stolen with its key. The window bounds the delay |
+| Faked packet loss | A bad link to the meters alone | The probes between replicas do not use that path. The cost is capacity, and no vote |
+| A flood that causes deferrals | Meters of the roster in the same flood | Verifying each connection is the work that the replica lacks the capacity for |
+| Few absent meters, or a sample that misses many | Dropouts, which every large round has | Any wait is finite, and waiting longer for these makes every round last that long. `stall-timeout` selects it. The charge has the fix above |
+| A segment that has just started | A fast link after an outage | Treating failed downloads as slow keeps fast meters out instead. Neither case is charged |
+| A logger's own syncs | None: the meter does not control that writer | A fixed duration of the meter's writes has no bound on such a disk |
+| Short histories in a record of 39375743 | A seasonal load | The record has no gaps. Refusing all such records discards right ones, which cost a budget to repeat |
+| Short histories of another kind | Homes of the same kind | No reading of that season exists. Omitting those homes gives them the others' response too |
+| A single longer interval, or drift of one-minute rows | Lost rows | Filling them counts missing energy as zero. Regularity is a heuristic |
+| No register's reading for over a day | A clock that was set forward | Counting the time as idle is wrong there, and a missing hour is wrong in neither case |
+| A register's markers at the edges, before its installation or after its removal | A failed sensor | Counting them as zero [was a bug](bugs/unavailable-register-counted-as-zero.md) |
+| Ambiguous options, or a wrong path with `--sparse-channel` | Right options, in a home with a further channel or without activity | Staying out shows that home. Not charging an empty update shows it later, when the meter outlasts the others' budgets |
+| Regular corrections without finer rows | An export of longer intervals | Refusing both loses a logger whose interval has changed |
+| A change of zone at the upgrade | The same zone | Setting aside the hours outside 2025 for every meter discards right histories |
+| A rotation that splits an hour of sparse registers | One that has removed an unread row | Keeping the old file open helps neither after a restart nor after a truncation |
+
 ## A link that slows down after the charge
 
-The developer of [the turns' deadline](deadline-of-turns.md) wrote this argument, and nobody has reviewed it.
+The developer of [the turns' deadline](deadline-of-turns.md) wrote this argument. The second review accepts it for the last packet, and so lists the row as an open bug.
 
 A breached server can use an upload once it has its last byte, and can deny having received it. So the charge must be durable before that byte is sent, and no message can justify a refund. Take two links that are equal until the
 charge, of which one then keeps its rate and the other stops. The meter decides alike on both. If it is ever to take part, it is charged on both, and on the second its upload arrives after any deadline.
 The coordinator must then exceed the ten minutes or seal without that upload.
 
 This proves that the loss exists, but not its size. Today the whole upload follows the charge. Sending it under a key of the meter's own, and charging before that key is disclosed, would leave one packet. The record's encrypted counts
-and the proof would have to wait for that key too, and the ledger would need a state for an upload that is saved but not charged. That is not built. It would also fix a replica's late failure, which is therefore listed as an open bug.
+and the proof would have to wait for that key too, and the ledger would need a state for an upload that is saved but not charged. That is not built. It would also fix a replica's late failure.
 
 ## A meter whose machines are all lost
 
-The developer of [the fallback to the lease](bugs/meter-ignored-its-lease-addresses.md) wrote this argument, and nobody has reviewed it.
+The developer of [the fallback to the lease](bugs/meter-ignored-its-lease-addresses.md) wrote this argument, and the second review accepts it.
 
 A meter learns only from connections that it opens, to the addresses in its `--server` and its last lease, and it now tries all of them. Take two histories in which none of those answers again, and in which the cluster
 has moved to different addresses. The meter's input is equal in both, so it dials the same addresses, and an operator can choose others. Searching for the cluster would let a server's name or a scan reach the home's network.

@@ -8,7 +8,7 @@ Whole minutes show no drift of the phase.
 
 ## Fix
 
-**This bug is open.** The file equals one with lost rows, so filling the gaps would be a guess.
+[Rows of two minutes are fixed](two-minute-drift-lost-hours.md). With one minute, the file equals one with lost rows, so filling the gaps would be a guess.
 
 ## Test and cost
 

@@ -12,4 +12,4 @@
 
 **Cost.** A register without the second pass also lacks the hour before it, which was right.
 
-**Limit.** A rotation without an overlap directly after the single pass leaves the wrong hour: `TestKnownIssueRotationAfterTheOnlyPassKeepsAWrongHour`.
+**Open.** A rotation without an overlap directly after the single pass leaves the wrong hour: `TestKnownIssueRotationAfterTheOnlyPassKeepsAWrongHour`.

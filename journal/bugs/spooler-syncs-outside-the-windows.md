@@ -8,4 +8,4 @@
 
 **Options.** None was built. Holding rows until a window loses up to 30 s of them in a crash, or two hours on a key holder. Deferring only the sync risks those rows in a power cut, and leaves the file system's own commits. Neither helps against the other writers. A fixed duration for the meter's writes would cover all of them, but has no bound on such disks, and every write before a message would pay it, including a key holder's on the path of the receipts.
 
-**State.** It is listed as a limit, with `TestKnownIssueSpoolerSyncsOutsideTheWindows`.
+**State.** It is an open bug for the spooler, which [could write at fixed times](../review-of-limits.md#the-second-review), and a limit for the other writers. The test is `TestKnownIssueSpoolerSyncsOutsideTheWindows`.

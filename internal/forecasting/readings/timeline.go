@@ -83,7 +83,9 @@ func roundInterval(seconds int64) uint8 {
 
 // matchesInterval reports whether step is one interval, apart from jitter and drift. Both are in seconds.
 func matchesInterval(step, interval int64) bool {
-	return 2*step < 3*interval && 3*step > 2*interval && step <= maxSegmentSeconds
+	// Timestamps without seconds show drift as a whole minute. In an interval of one minute, that equals a lost row.
+	isDrift := step == interval+60 && interval >= 120
+	return (2*step < 3*interval || isDrift) && 3*step > 2*interval && step <= maxSegmentSeconds
 }
 
 // convertToInterval returns the interval of a logger that writes every step seconds, or 0 if step is too long.
