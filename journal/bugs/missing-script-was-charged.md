@@ -7,6 +7,7 @@ But a program that has not read its input cannot have failed on the readings, an
 
 **Fix.** The check gives the program a pipe with one space, and keeps it open. A program that ends with that byte unread and without output is `misconfigured`. One that reads it is killed.
 A timeout, `SIGKILL` and `SIGTERM` prove nothing. The check may take `--training-time` at the meter's start and after a failure, and otherwise 0.5 s. Before a check-in its window has a fixed length.
+A window of the worker precedes it. The first version had none, so a learner that was stopped after a timeout could still hold a lock, and the next round would have shown that timeout.
 
 | Option | Result, on paper |
 |---|---|
@@ -14,8 +15,8 @@ A timeout, `SIGKILL` and `SIGTERM` prove nothing. The check may take `--training
 | Train on synthetic readings | It also finds a refused model name and a late import. But a working learner may fail on them, or store them as the home's, unless the protocol marks the request. It needs the task's bundle, and the whole training time before a check-in. This is the fix of the remaining open bug |
 | Look whether the input is read | Chosen. Until its first read, the program runs exactly as in a round, so no working learner is refused |
 
-**Cost.** A meter with `--learner` checks in 0.6 s later, and starts later by its learner's time until the first read, at most `--training-time`. A learner that opens a file of the home before it reads its request, and fails on
+**Cost.** A meter with `--learner` checks in 1.2 s later, and starts later by its learner's time until the first read, at most `--training-time`. A learner that opens a file of the home before it reads its request, and fails on
 that file, now shows this by staying out. The time that it spends on that file also delays the meter's start. The manual says to read the request first.
 
 **Tests.** `TestOwnModelTrainsWithPythonLearner` has a real meter with a missing script, and `TestCheckStartFailsOnlyIfNoRequestCanSucceed` the other programs. Both fail without the fix.
-`TestLearnerCheckBeforeACheckInHasAFixedDuration` covers the windows. The first test's crashing learner was `false`, and now reads its request before it exits.
+`TestLearnerCheckBeforeACheckInHasAFixedDuration` and `TestStoppedLearnerDoesNotFailTheNextCheck` cover the windows. The first test's crashing learner was `false`, and now reads its request before it exits.

@@ -56,9 +56,11 @@ func (d *daemon) checkLearnerInWindow(ctx context.Context) {
 	if d.CheckLearner == nil {
 		return
 	}
-	timeout := refreshTime
-	if d.hasLearnerError.Load() {
-		timeout = d.getTrainingTime()
+	timeout := d.getTrainingTime()
+	if !d.hasLearnerError.Load() {
+		// The worker's window kills a learner that has exceeded its training time, whose locks could fail the check.
+		d.windows.refresh(ctx)
+		timeout = refreshTime
 	}
 	end := time.Now().Add(timeout + meter.StopMargin)
 	d.checkLearner(ctx, timeout)

@@ -50,12 +50,12 @@ func TestLearnerCheckBeforeACheckInHasAFixedDuration(t *testing.T) {
 			isConfigured     bool
 			expectedDuration time.Duration
 		}{
-			{time.Millisecond, nil, true, windowLength},
-			{time.Hour, nil, true, windowLength},
-			{time.Millisecond, failure, false, windowLength},
+			{time.Millisecond, nil, true, 2 * windowLength},
+			{time.Hour, nil, true, 2 * windowLength},
+			{time.Millisecond, failure, false, 2 * windowLength},
 			{time.Second, failure, false, longWindowLength},
 			{time.Hour, nil, true, longWindowLength},
-			{time.Millisecond, failure, false, windowLength},
+			{time.Millisecond, failure, false, 2 * windowLength},
 			{time.Second, nil, true, longWindowLength},
 		} {
 			d.CheckLearner = func(ctx context.Context) error {
@@ -73,6 +73,24 @@ func TestLearnerCheckBeforeACheckInHasAFixedDuration(t *testing.T) {
 			if isConfigured, _ := d.isConfigured(t.Context()); isConfigured != step.isConfigured || time.Since(start) != step.expectedDuration {
 				t.Errorf("step %d: isConfigured is %t after %v, expected %+v", index, isConfigured, time.Since(start), step)
 			}
+		}
+	})
+}
+
+// A learner that has exceeded its training time stays stopped until the worker's next window. Whether it has depends on the readings.
+func TestStoppedLearnerDoesNotFailTheNextCheck(t *testing.T) {
+	directory := copyHealthyDirectory(t)
+	synctest.Test(t, func(t *testing.T) {
+		process := new(checkingProcess)
+		d := newCheckedDaemon(directory, process)
+		d.CheckLearner = func(context.Context) error {
+			if process.refreshCount == 0 {
+				return errors.New("the last round's learner holds the lock")
+			}
+			return nil
+		}
+		if isConfigured, _ := d.isConfigured(t.Context()); !isConfigured {
+			t.Error("the meter stays out")
 		}
 	})
 }
