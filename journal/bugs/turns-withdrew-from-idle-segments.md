@@ -26,14 +26,19 @@ It is still charged only if the whole upload fits the window at a measured rate.
 
 A variant of that model, which was not kept, gained nothing from a probe before the key, or from more turns. Subtracting an empty probe's time was not built: behind a shared queue, the difference is the segment's whole rate, and not the meter's share.
 
-**Results.** These are single runs on four busy cores. With 4,900 parameters, a small fleet's upload has the full size of 160 KB.
+A second bug wasted bytes too. In all seven scaled runs that killed a shard's replica, 10 to 30 uploads later broke off together, once or twice, and started again elsewhere.
+That has not recurred in two runs since [a restarted replica reports no link sample](restarted-replica-sampled-slow-meters.md). The earlier runs' logs were not kept, so this cause is inferred.
 
-| Scaled `narrowband.toml`: NB-IoT receipts; eligible meters charged without one; round | Before | After |
-|---|---|---|
-| 7,200 meters with 18 NB-IoT segments, and 900 active connections per replica | 26.5%; 0; 561 s | 29.9%; 1; 574 s, with a window that slow key generation had cut by 14 s |
-| The same with 4,000 parameters | 31.1%; 0; 587 s | 31.3%; **7**; 579 s, on starved cores |
+**Results.** These are single runs on four busy cores. With 4,900 parameters, the upload of 7,200 meters has the full size of 160 KB. The runs with 7,200 have 18 NB-IoT segments, and 900 active connections per replica.
 
-In the starved run, the window was 21 s shorter, and many uploads broke off together at second 423, while another run took the cores. The meters that were cut off had all started again then.
+| Scaled `narrowband.toml`: NB-IoT receipts; eligible meters charged without one; round | Before | This fix | Both fixes |
+|---|---|---|---|
+| 7,200 meters, 4,900 parameters | 26.5%; 0; 561 s | 29.9%; 1; 574 s, in a window that was 14 s shorter | **30.4%**; 1; 573 s |
+| 7,200 meters, 4,000 parameters | 31.1%; 0; 587 s | 31.3%; **7**; 579 s, on starved cores and in a window that was 21 s shorter | |
+| 3,600 meters with 24 such segments, 4,900 parameters | 30.7%; 0; 547 s | 33.4%; 2; 573 s | **33.8%**; 0; 559 s |
+
+The seven and the two had all started again after such a break. With both fixes, one of about 850 charged turns got no receipt, dropouts aside, after its upload had failed twice.
+An overlap of 0.2 gave 35.4% with 3,600 meters, and was rejected for the model's last column.
 
 **Cost.** Each repeated probe has about 10 KB. More uploads run near the window's end, so [a replica's late failure](late-replica-failure-cuts-off-turns.md) cuts off about twice as many.
 
