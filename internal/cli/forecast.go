@@ -27,6 +27,7 @@ type forecastOptions struct {
 	date                   weather.Date
 	zone                   *time.Location
 	allowsPartial          bool
+	allowsUncertain        bool
 }
 
 func newForecastCommand() *cobra.Command {
@@ -50,6 +51,7 @@ and this command divides it among the groups.`,
 	holidaysPath := flags.String("holidays", "", holidaysUsage+" (default: those of the task)")
 	metercli.AddTimeZoneFlag(command, &options.zone, "the homes' IANA time `zone`; without it, all timestamps are local time without an offset")
 	flags.BoolVar(&options.allowsPartial, "allow-partial", false, "use the latest measurement even if its groups have only a part of the homes")
+	flags.BoolVar(&options.allowsUncertain, "allow-uncertain", false, "print the day even if the homes' missing readings can move a group's demand by over 5%")
 	command.MarkFlagsMutuallyExclusive("allow-partial", "total")
 	setBackupAction(addFullHistoriesFlag(command), "load profiles", func(backup *control.Backup) error {
 		measured, err := options.selectProfiles(backup, command.ErrOrStderr())
@@ -102,6 +104,9 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
+	}
+	if err := profiles.CheckHistoryErrors(demands); err != nil && !o.allowsUncertain {
+		return nil, fmt.Errorf("on %s, %w. Pass --allow-uncertain for the demand with that error, which noise_sd_kwh includes", date, err)
 	}
 	var hourTotals []float64
 	hourStarts := listHourStarts(date, cmp.Or(o.zone, time.UTC))

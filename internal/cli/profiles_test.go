@@ -49,6 +49,14 @@ func TestUnreliableProfilesGiveNoDemand(t *testing.T) {
 		})
 	}
 	clipped, seasonal := setCoefficient(0, 0.18), setCoefficient(8, 0.05)
+	// 40% of the homes lack the first 10 of 13 segments, and the probes show large residuals that the homes share.
+	uncertain := writeEditedBackup(t, func(record measurement.Record) []measurement.Record {
+		slot := &record.Rounds[0].Slots[0]
+		slot.Mean = slices.Concat(slot.Mean, slices.Repeat([]float32{0.06}, 10), make([]float32, 29), slices.Repeat([]float32{0.05}, 24))
+		record.IsVersion1, record.ValueCount = false, len(slot.Mean)
+		record.Parameters = strings.Replace(record.Parameters, "load-profiles-1", "load-profiles-2", 1)
+		return []measurement.Record{record}
+	})
 	for _, test := range []struct {
 		commandLine, expected string
 		isRefused             bool
@@ -60,6 +68,9 @@ func TestUnreliableProfilesGiveNoDemand(t *testing.T) {
 		{forecast + partial + " --allow-partial", "T00:00:00,0,30", false},
 		{forecast + twoYears, "T00:00:00,0,900,", false},
 		{forecast + clipped, "far above --mean-load", true},
+		{forecast + uncertain, "in group 0, expected at most 5%. Pass --allow-uncertain", true},
+		{forecast + uncertain + " --total total.csv", "Pass --allow-uncertain", true},
+		{forecast + uncertain + " --allow-uncertain", "T00:00:00,0,900,", false},
 		{forecast + seasonal, "--assume-full-histories", true},
 		{"groups" + seasonal, "--assume-full-histories", true},
 		{"groups --assume-full-histories" + seasonal, "KWH/DAY", false},

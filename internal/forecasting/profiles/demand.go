@@ -19,6 +19,11 @@ const (
 	maxClampedCelsius = 3
 	// minMeasuredFraction of the period must be measured for a forecast. On fewer days, the ridge penalties suppress the responses.
 	minMeasuredFraction = 0.15
+	// maxHistoryError is the most by which missing readings may move a group's day, as a fraction of the sum of its hours' magnitudes.
+	maxHistoryError = 0.05
+	// They move it by up to sigmasPerMissingFraction times their fraction, but at most maxHistorySigmas, in standard deviations
+	// of the profile's error without privacy noise. journal/profiles-of-short-histories.md has the measurements.
+	sigmasPerMissingFraction, maxHistorySigmas = 5, 2.5
 )
 
 // ErrNotMeasured means that a day is too unlike the measured ones for a forecast.
@@ -43,13 +48,16 @@ type Demand struct {
 	// NoiseSD is the standard deviation of the profile's error: of the privacy noise before shrinkage, and of what the homes' days
 	// leave uncertain. It excludes the error of this day's weather forecast.
 	NoiseSD HourlyLoad
+	// historyError is the most kWh by which the day's sum plausibly differs from the one that complete histories would give.
+	historyError float64
 }
 
 // UsesWeather reports whether the profiles depend on the weather, and not only on the calendar.
 func (e *Estimate) UsesWeather() bool { return e.basis.hasWeather }
 
 // ForecastDemand returns the demand of each released group on date. series may be nil unless [Estimate.UsesWeather].
-// The error is [ErrNotMeasured] if a group has not been measured in the season or at the temperature of date.
+// The error is [ErrNotMeasured] if a group has not been measured in the season or at the temperature of date. Call
+// [CheckHistoryErrors] before printing the result.
 func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holidays, date weather.Date) ([]Demand, error) {
 	day, isFound := findConditions(series, holidays, date)
 	switch {
@@ -66,15 +74,38 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
 		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
+		historySigmas := min(sigmasPerMissingFraction*g.dayGaps.computeMissingFraction(), maxHistorySigmas)
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
 			rampError := regressors[hour].computeDot(&g.rampProfile[hour]) - load
-			variance := g.posteriors[hour].computeVariance(regressors[hour]) + rampError*rampError + g.computeSizeVariance(load) + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			profileVariance := g.posteriors[hour].computeVariance(regressors[hour]) + g.computeSizeVariance(load)
+			variance := profileVariance + rampError*rampError + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			samplingSD := math.Sqrt(max(profileVariance-g.computeNoiseVariance(hour, &regressors[hour]), 0))
+			demand.historyError += homeCount * (historySigmas*samplingSD + math.Abs(rampError)) // the hours of a day err together
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
 		demands = append(demands, demand)
 	}
 	return demands, nil
+}
+
+// CheckHistoryErrors returns an error if the days that a group's homes lack can move its demand by more than
+// maxHistoryError. Groups with complete histories always pass.
+func CheckHistoryErrors(demands []Demand) error {
+	var failures []string
+	for _, demand := range demands {
+		var magnitude float64
+		for _, kWh := range demand.Expected {
+			magnitude += math.Abs(kWh)
+		}
+		if demand.historyError > maxHistoryError*magnitude {
+			failures = append(failures, fmt.Sprintf("%.0f%% in group %d", math.Ceil(100*demand.historyError/magnitude), demand.Group))
+		}
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the homes' missing readings can cause an error of %s, expected at most %.0f%%", strings.Join(failures, " and "), 100*maxHistoryError)
 }
 
 // measureSeasonDistance returns the days between two dates, apart from whole years.
@@ -154,4 +185,12 @@ func ScaleToTotal(loads []float64, totalKWh float64) {
 	for index, load := range loads {
 		loads[index] += (totalKWh - sum) * max(math.Abs(load), minWeight) / weightSum
 	}
+}
+
+// computeMissingFraction returns the part of all homes' days that has no readings.
+func (g dayGaps) computeMissingFraction() (fraction float64) {
+	for index, initialGap := range g.initial {
+		fraction += 1 - (1-initialGap)*(1-g.later[index])
+	}
+	return fraction / float64(len(g.initial))
 }

@@ -3,6 +3,7 @@ package profiles
 import (
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"blindcohort/internal/forecasting/readings"
@@ -40,7 +41,10 @@ func (f *fixture) measureWithGaps(missingRanges [][2]int, homes ...*readings.Hou
 }
 
 // dayError is the error of a day's forecast and its stated standard deviation, as fractions of the sum of the hours' magnitudes.
-type dayError struct{ actual, statedSD float64 }
+type dayError struct {
+	actual, statedSD float64
+	isRefused        bool // by [CheckHistoryErrors]
+}
 
 // listDayErrors compares each day of the second year that has a forecast with that day of expected.
 func (f *fixture) listDayErrors(estimate *Estimate, expected *readings.Hourly) (dayErrors []dayError) {
@@ -55,7 +59,7 @@ func (f *fixture) listDayErrors(estimate *Estimate, expected *readings.Hourly) (
 			magnitude += math.Abs(float64(kWh))
 		}
 		difference := demands[0].Expected.ComputeSum() - sumDays(expected, dayIndex, dayIndex+1)
-		dayErrors = append(dayErrors, dayError{math.Abs(difference) / magnitude, demands[0].NoiseSD.ComputeSum() / magnitude})
+		dayErrors = append(dayErrors, dayError{math.Abs(difference) / magnitude, demands[0].NoiseSD.ComputeSum() / magnitude, CheckHistoryErrors(demands) != nil})
 	}
 	if len(dayErrors) < 60 {
 		f.t.Errorf("%d days have a forecast, expected at least 60", len(dayErrors))
@@ -82,12 +86,12 @@ func TestShortHistoriesGiveTheResponsesToSunshineHeatAndFrost(t *testing.T) {
 	}
 }
 
-// checkStatedErrors requires that no error exceeds both 5% and three standard deviations.
+// checkStatedErrors requires that a day with an error above 5% is refused, and that its error is within three standard deviations.
 func checkStatedErrors(t *testing.T, dayErrors []dayError) {
 	t.Helper()
 	for _, e := range dayErrors {
-		if !(e.actual <= max(0.05, 3*e.statedSD)) {
-			t.Fatalf("a day has an error of %.3f and states a standard deviation of %.3f", e.actual, e.statedSD)
+		if !(e.actual <= 0.05 || e.isRefused && e.actual <= 3*e.statedSD) {
+			t.Fatalf("a day has an error of %.3f and states a standard deviation of %.3f, and isRefused is %v", e.actual, e.statedSD, e.isRefused)
 		}
 	}
 }
@@ -103,6 +107,62 @@ func TestStatedErrorIncludesTheUnknownStartsOfHistories(t *testing.T) {
 	}
 }
 
+// forecastFromCompleteHistories returns the forecasts of the second year, none of which may be refused.
+func (f *fixture) forecastFromCompleteHistories(homes []*readings.Hourly) *readings.Hourly {
+	complete, expected := f.measureWithGaps([][2]int{{}}, homes...), &readings.Hourly{KWh: make([]float32, 2*DefaultDayCount*hourCount)}
+	for dayIndex := DefaultDayCount; dayIndex < 2*DefaultDayCount; dayIndex++ {
+		demands, err := complete.ForecastDemand(f.fleet.GetWeather(), nil, weather.ConvertToDate(f.fleet.GetDate(dayIndex)))
+		requireNoError(f.t, errors.Join(err, CheckHistoryErrors(demands)))
+		for hour, kWh := range demands[0].Expected {
+			expected.GetDay(dayIndex)[hour] = float32(kWh)
+		}
+	}
+	return expected
+}
+
+func TestDaysThatShortHistoriesMoveByOverFivePercentAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		profile          synthetic.Profile
+		missingRanges    [][2]int
+		minAcceptedShare float64
+	}{
+		{synthetic.RooftopSolar, [][2]int{{0, 275}}, 0},
+		{synthetic.SolarBattery, [][2]int{{0, 275}}, 0},
+		{synthetic.HeatPump, [][2]int{{0, 275}}, 0},
+		{synthetic.HeatPump, [][2]int{{}, {}, {}, {0, 305}}, 0.7},
+		{synthetic.RooftopSolar, [][2]int{{}, {}, {}, {0, 305}}, 0.25},
+	} {
+		var dayCount, acceptedCount, maxError float64
+		for _, startDayOfYear := range []int{62, 245} {
+			f := newSeasonFixture(t, startDayOfYear)
+			homes := f.generateHomes(test.profile, 20)
+			expected := f.forecastFromCompleteHistories(homes)
+			for _, e := range f.listDayErrors(f.measureWithGaps(test.missingRanges, homes...), expected) {
+				if dayCount++; !e.isRefused {
+					acceptedCount, maxError = acceptedCount+1, max(maxError, e.actual)
+				}
+			}
+		}
+		if !(maxError <= 0.05) || acceptedCount < test.minAcceptedShare*dayCount {
+			t.Errorf("%s without the days %v: %v of %v days are accepted, with errors up to %.3f, expected a share of %v and at most 0.05",
+				test.profile, test.missingRanges, acceptedCount, dayCount, maxError, test.minAcceptedShare)
+		}
+	}
+}
+
+func TestNinetyDaysOfLinearHomesGiveAMonthOfAcceptedDays(t *testing.T) {
+	t.Parallel()
+	f := newSeasonFixture(t, 111)
+	for name, computeLoad := range linearLoads {
+		home := f.newLinearHome(computeLoad)
+		dayErrors := f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, home), home)
+		if dayCount := len(slices.DeleteFunc(dayErrors, func(e dayError) bool { return e.isRefused })); dayCount < 30 {
+			t.Errorf("%s: %d days are accepted, expected at least 30", name, dayCount)
+		}
+	}
+}
+
 // The homes experience other sunshine than the published forecast, so 90 days do not determine their response within 5%.
 func TestStatedErrorIncludesWhatTheDaysOfSolarRoofsLeaveUncertain(t *testing.T) {
 	t.Parallel()
@@ -110,14 +170,7 @@ func TestStatedErrorIncludesWhatTheDaysOfSolarRoofsLeaveUncertain(t *testing.T) 
 	for _, startDayOfYear := range []int{62, 123, 184, 245} {
 		f := newSeasonFixture(t, startDayOfYear)
 		homes := f.generateHomes(synthetic.RooftopSolar, 20)
-		complete, expected := f.addMeanRound(homes...), &readings.Hourly{KWh: make([]float32, 2*DefaultDayCount*hourCount)}
-		for dayIndex := DefaultDayCount; dayIndex < 2*DefaultDayCount; dayIndex++ {
-			demands, err := complete.ForecastDemand(f.fleet.GetWeather(), nil, weather.ConvertToDate(f.fleet.GetDate(dayIndex)))
-			requireNoError(t, err)
-			for hour, kWh := range demands[0].Expected {
-				expected.GetDay(dayIndex)[hour] = float32(kWh)
-			}
-		}
+		expected := f.forecastFromCompleteHistories(homes)
 		dayErrors = append(dayErrors, f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, homes...), expected)...)
 	}
 	checkStatedErrors(t, dayErrors)
