@@ -103,8 +103,42 @@ So short tasks have not regressed through the signatures, and long ones have, be
 linearly but the slots' noise only in quadrature. Adam divides by that noise. The guess that the attack's large second moment slows the recovery was wrong.
 
 Pooling by squared size gives the small slots, whose means a key moves most, less weight. It also lowers `outward` from 6.9 to 1.1%, but an attack in rounds 209 to 240 only from 6.0 to 4.6%. It costs a healthy task of 240 rounds nothing.
-With 8,000 meters and 50 rounds, it raises the error by 0.0007, 0.0003, 0 and 0.0001 in four seeds. Their mean is about the margin by which `learned.toml` passes, so it is not adopted without runs of that scenario and of the real homes.
+With 8,000 meters and 50 rounds, it raises the error by 0.0007, 0.0003, 0 and 0.0001 in four seeds. Their mean is about the margin by which `learned.toml` passes, so it was not adopted.
 It would change no policy, format or protocol, because the log holds each round's resulting models.
+
+## Limiting a slot's influence
+
+Printing each slot's size and norm showed more than the pooled push. The stolen keys' counts release the *empty* slots, whose means then have a norm of 5.7, where no honest mean exceeds 1.
+Small groups' differences are ruined first, their meters move to other slots, and the remaining slot is smaller still. By round 32 all 40,000 meters were in one slot, and a refused slot never trains again.
+
+A slot's squared norm, less that of its noise, is now compared with a limit that follows the median meter's slot. Its influence is the limit divided by that, and at most 1.
+These runs have 280 of 40,000 meters, 240 rounds and `-sample-count 200`. Healthy runs give 0.2674 to 0.2687. Each row adds to the one before it, unless it says otherwise.
+
+| Option | Rounds 1 to 32 | Rounds 209 to 240 |
+| --- | --- | --- |
+| Before | 0.2862, 0.2847 | 0.2799, 0.2817 |
+| Independent models, as in 7ec67bb | 0.2700, 0.2701 | 0.2726, 0.2725 |
+| Only the pooling has influences, with a limit of 1.5 medians | 0.2765 | |
+| They also multiply the differences' rates, and a refused slot's difference decays | 0.2697, 0.2715, 0.2709 | 0.2770, 0.2773 |
+| Their mean multiplies the shared rate | | 0.2733, 0.2744 |
+| **Its square does, with a limit of 1.25 medians and at least 0.4, and without that decay** | 0.2702, 0.2693, 0.2693 | 0.2701, 0.2712, 0.2713 |
+
+The late attack works through the shared step alone: with a hundredth of that rate it did almost nothing, and without the differences' steps it did more harm. Adam undoes a smaller gradient, so the rate has to fall.
+Halving the shared rate for the whole task left 0.2749 and 0.2742. Squared influences did not help, and the decay of refused slots changed nothing in the last option.
+
+An attacker who knows the rule adds the same amount to every slot's *mean*. With `-max-mean-norm` of 0.35, 0.5 and 0.8 in the last 32 rounds, a prototype of the last option erred by up to 1.6, 2.0 and 1.8% more, and the product by 2.3% at 0.5.
+Independent models gave up to 0.8, 1.0 and 1.7%, and the earlier training 1.7, 2.3 and 3.6%. Spreading the uploads over rounds 121 to 240 gives 2.1 and 1.9%, and attacking only the large slots gave 0.9%.
+The keys can now slow the shared model by filling empty slots. In a task of 16 rounds, `spike` and `raise-all` did about as much harm as before, or less. No strategy moves the centroids, which have no such limit.
+
+**The first version cost as much as pooling by squared size:** 0.0003 in each of four seeds, with 8,000 meters and 50 rounds. It allowed 10% for the noise's norm, which the uploads' rounding alone can exceed, so it limited honest small slots.
+With the rounding's bound, four deviations and the floor of 0.4, an honest task limits about 7% of its slots, and their mean influence is 0.98.
+
+| `learned.toml` without encryption, 1,500 sampled meters | Seed 18 | 19 | 20 | 21 |
+| --- | --- | --- | --- | --- |
+| Error before; after | 0.25416; 0.25359 | 0.26906; 0.26936 | 0.25817; 0.25777 | 0.26428; 0.26435 |
+| Purity before; after | 0.885; 0.861 | 0.883; 0.886 | 0.857; 0.857 | 0.897; 0.892 |
+
+After fine-tuning, London and the Swiss homes are within 0.0001 of their earlier errors, and Sydney, Vancouver and Fontana are 0.2, 0.1 and 0.9% better. The encrypted `learned.toml` was not run.
 
 ## Mistakes
 

@@ -92,3 +92,34 @@ Before, about 13,000 did. On the week after 90 days of the London homes, the err
 | Probes have signs for blocks of four days, and their variance is doubled | With daily signs and no factor, heat pumps' errors were 1.5 times the stated ones |
 | The degenerate penalty falls with the square of a history's fraction | Unchanged, it shrank the response to winter's sunshine by up to 9% of a day's load |
 | The distance to the solution with ramps instead of steps counts as an error | Histories that start within one segment look like a step. That gave errors of 20% on days like the earliest ones, which a constant relative error covered only if it was 40% |
+
+## Days that are refused
+
+The figures are the root mean square of a day's error, in percent of the sum of its hours' magnitudes. They cover twelve seasons with new weather seeds, and every day that had a forecast.
+Two hundred synthetic homes of each kind stand for their group in a fleet of 300,000, with the default noise in four rounds. The *profile* is the forecast from complete histories without noise.
+
+| Error | Fleet | Standard | Heat pump | Solar | Vehicle | Night shift | Storage heater | Battery |
+|---|---|---|---|---|---|---|---|---|
+| The profile against the day's readings | 6.7 | 3.0 | 6.5 | 17.9 | 4.3 | 3.2 | 8.3 | 35.0 |
+| Privacy noise alone, against the profile | 1.2 | 1.3 | 1.6 | 1.9 | 1.6 | 4.5 | 3.2 | 13.6 |
+| 90 days alone, against the profile | 2.0 | 1.7 | 3.1 | 5.1 | 1.5 | 1.4 | 3.6 | 12.3 |
+| Their bias | -0.4 | -0.3 | -0.4 | -0.4 | -0.1 | -0.1 | -0.5 | -0.6 |
+| A quarter at 60 days alone, against the profile | 0.5 | 0.3 | 0.7 | 1.6 | 0.3 | 0.2 | 0.8 | 2.9 |
+| 90 days and noise, against the day's readings | 7.1 | 3.6 | 6.7 | 19.0 | 4.9 | 5.7 | 9.1 | 35.3 |
+| Days that pass with 90 days, in percent | 0 | 48 | 4 | 0 | 11 | 1 | 0 | 0 |
+| With a quarter at 60 days | 18 | 100 | 83 | 33 | 100 | 99 | 83 | 54 |
+| With a tenth at 120 days | 96 | 100 | 100 | 100 | 100 | 100 | 100 | 96 |
+
+No history brings a day within 5% of its readings: the first row is mostly the error of the weather forecast. Nor does it remove the privacy noise, which `noise_sd_kwh` states, and which shrinks the night shifts' load by 2%.
+So the limit of 5% applies to what the missing readings add. The daily load that `groups` prints gets at most 2.6% from them.
+
+A day is refused if, in any group, a multiple of the profile's error without privacy noise, plus the distance to the solution with ramps, exceeds 5%. The multiple is five times the fraction of missing days, and at most 2.5.
+With 90 days, about 1,300 of 8,680 days of a group had moved by over 5%, and by up to 100%. Of about 800 that pass, 11 do, by up to 8.2%, and 10 of them are among the 50 or so of heat pumps. With a quarter at 60 days, those are 412 of 30,660, and 58 of about 24,200, by up to 10.4%.
+All 58 are batteries, whose probes are lost in the privacy noise of 6,000 homes.
+
+| Option | Outcome |
+|---|---|
+| Three times the missing fraction | With a quarter at 60 days, 71% of the fleet's days passed, but a solar group's winter was up to 9.8% too high if the new homes had seen only summer |
+| A multiple that grows with the root of that fraction | Not built. By the stated errors, it would refuse most days of a fleet with batteries in which a tenth of the homes is new |
+| Omit only the uncertain groups | Not built. A job that adds up the rows would get a part of the demand |
+| Merge uncertain groups with others | Not built. The groups would change from day to day |
