@@ -106,7 +106,7 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 		return nil, fmt.Errorf("weather file %s: %w", o.weatherPath, err)
 	}
 	if err := profiles.CheckHistoryErrors(demands); err != nil && !o.allowsUncertain {
-		return nil, fmt.Errorf("on %s, %w. Pass --allow-uncertain for the demand with that error, which noise_sd_kwh includes", date, err)
+		return nil, fmt.Errorf("on %s, %w. Pass --allow-uncertain for the demand with that error", date, err)
 	}
 	var hourTotals []float64
 	hourStarts := listHourStarts(date, cmp.Or(o.zone, time.UTC))

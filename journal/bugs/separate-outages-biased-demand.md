@@ -29,7 +29,7 @@ The cells are the worst error in percent for a home that is linear in the heatin
 | **1** | 1.3, 1.9 | 2.7, 3.2 | 15.2, 22.6 | 1.4, 2.8 |
 | 4 | 1.3, 1.9 | 1.7, 3.0 | 7.5, 8.7 | 2.0, 2.9 |
 
-At 4, a shared outage gave 57 of 1,460 days an error above both 5% and three stated deviations, against none at 1. Outages of half a year at different times therefore remain a limit.
+At 4, a shared outage gave 57 of 1,460 days an error above both 5% and three stated deviations, against none at 1. Outages of half a year at different times therefore still bias the estimate, and `forecast` [refuses it](uncertain-demand-was-printed.md).
 Without the minimum of 14 days in the mean, short histories omitted the days of single missing hours: 60 days without a fifth of their hours erred by 26% instead of 1.3%.
 A change of the estimate alone cannot work, because separate outages and a few ended histories upload the same gaps.
 

@@ -24,6 +24,9 @@ const (
 	// They move it by up to sigmasPerMissingFraction times their fraction, but at most maxHistorySigmas, in standard deviations
 	// of the profile's error without privacy noise. journal/profiles-of-short-histories.md has the measurements.
 	sigmasPerMissingFraction, maxHistorySigmas = 5, 2.5
+	// The estimate takes outages that homes could not impute for the same ones in all of those homes. If they are at different
+	// times, they move the load by up to errorPerOmittedFraction times their fraction of all days.
+	errorPerOmittedFraction = 1
 )
 
 // ErrNotMeasured means that a day is too unlike the measured ones for a forecast.
@@ -75,13 +78,14 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
 		historySigmas := min(sigmasPerMissingFraction*g.dayGaps.computeMissingFraction(), maxHistorySigmas)
+		outageError := errorPerOmittedFraction * g.dayGaps.computeOmittedFraction()
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
 			rampError := regressors[hour].computeDot(&g.rampProfile[hour]) - load
 			profileVariance := g.posteriors[hour].computeVariance(regressors[hour]) + g.computeSizeVariance(load)
 			variance := profileVariance + rampError*rampError + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
 			samplingSD := math.Sqrt(max(profileVariance-g.computeNoiseVariance(hour, &regressors[hour]), 0))
-			demand.historyError += homeCount * (historySigmas*samplingSD + math.Abs(rampError)) // the hours of a day err together
+			demand.historyError += homeCount * (historySigmas*samplingSD + math.Abs(rampError) + outageError*math.Abs(load)) // the hours of a day err together
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
 		demands = append(demands, demand)
@@ -90,7 +94,7 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 }
 
 // CheckHistoryErrors returns an error if the days that a group's homes lack can move its demand by more than
-// maxHistoryError. Groups with complete histories always pass.
+// maxHistoryError. Groups with a complete year always pass.
 func CheckHistoryErrors(demands []Demand) error {
 	var failures []string
 	for _, demand := range demands {
@@ -187,10 +191,19 @@ func ScaleToTotal(loads []float64, totalKWh float64) {
 	}
 }
 
-// computeMissingFraction returns the part of all homes' days that has no readings.
-func (g dayGaps) computeMissingFraction() (fraction float64) {
+// computeMissingFraction returns the part of a year that the mean home has not measured, including the days outside a shorter period.
+func (g dayGaps) computeMissingFraction() float64 {
+	var dayCount float64
 	for index, initialGap := range g.initial {
-		fraction += 1 - (1-initialGap)*(1-g.later[index])
+		dayCount += (1 - initialGap) * (1 - g.later[index])
 	}
-	return fraction / float64(len(g.initial))
+	return 1 - dayCount/yearDayCount
+}
+
+// computeOmittedFraction returns the part of the period that the mean home's projection omits after its first reading.
+func (g dayGaps) computeOmittedFraction() (fraction float64) {
+	for _, gap := range g.omitted {
+		fraction += gap / float64(len(g.omitted))
+	}
+	return fraction
 }

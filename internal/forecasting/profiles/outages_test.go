@@ -97,8 +97,21 @@ func TestHomeThatLacksEverySundayHasNoUpdate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueHalfYearOutagesAtDifferentTimesBiasAForecast(t *testing.T) {
-	if maxError := computeOutageError(t, 20, 12, newSeparateOutages(180)); maxError < 0.05 {
-		t.Errorf("the issue no longer shows: the largest error of an hour is %.3f", maxError)
+func TestDaysThatLongSeparateOutagesBiasAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, startDayOfYear := range []int{20, 202} {
+		f := newSeasonFixture(t, startDayOfYear)
+		home := f.newHeatedHome(2 * DefaultDayCount)
+		for _, test := range []struct{ dayCount, completeCount int }{{90, 0}, {140, 0}, {160, 0}, {180, 0}, {180, 12}, {180, 48}, {180, 96}, {240, 12}, {240, 96}} {
+			homes := slices.Repeat([]*readings.Hourly{home}, test.completeCount)
+			for copyIndex := range 12 {
+				homes = append(homes, removeHours(home, copyIndex, newSeparateOutages(test.dayCount)))
+			}
+			f.record.Rounds = nil
+			acceptedCount, maxError := summarizeAcceptedDays(f.listDayErrors(f.addMeanRound(homes...), home))
+			if !(maxError <= 0.05) || test.dayCount == 90 && acceptedCount != DefaultDayCount {
+				t.Errorf("%+v from day %d: %d days are accepted, with errors up to %.3f", test, startDayOfYear, acceptedCount, maxError)
+			}
+		}
 	}
 }

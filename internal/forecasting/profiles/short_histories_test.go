@@ -3,8 +3,8 @@ package profiles
 import (
 	"errors"
 	"math"
-	"slices"
 	"testing"
+	"time"
 
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/synthetic"
@@ -46,8 +46,8 @@ type dayError struct {
 	isRefused        bool // by [CheckHistoryErrors]
 }
 
-// listDayErrors compares each day of the second year that has a forecast with that day of expected.
-func (f *fixture) listDayErrors(estimate *Estimate, expected *readings.Hourly) (dayErrors []dayError) {
+// compareDays compares each day of the second year that has a forecast with that day of expected.
+func (f *fixture) compareDays(estimate *Estimate, expected *readings.Hourly) (dayErrors []dayError) {
 	for dayIndex := DefaultDayCount; dayIndex < 2*DefaultDayCount; dayIndex++ {
 		demands, err := estimate.ForecastDemand(f.fleet.GetWeather(), nil, weather.ConvertToDate(f.fleet.GetDate(dayIndex)))
 		if errors.Is(err, ErrNotMeasured) {
@@ -61,6 +61,12 @@ func (f *fixture) listDayErrors(estimate *Estimate, expected *readings.Hourly) (
 		difference := demands[0].Expected.ComputeSum() - sumDays(expected, dayIndex, dayIndex+1)
 		dayErrors = append(dayErrors, dayError{math.Abs(difference) / magnitude, demands[0].NoiseSD.ComputeSum() / magnitude, CheckHistoryErrors(demands) != nil})
 	}
+	return dayErrors
+}
+
+// listDayErrors is [fixture.compareDays] for an estimate that must have a forecast on 60 days.
+func (f *fixture) listDayErrors(estimate *Estimate, expected *readings.Hourly) []dayError {
+	dayErrors := f.compareDays(estimate, expected)
 	if len(dayErrors) < 60 {
 		f.t.Errorf("%d days have a forecast, expected at least 60", len(dayErrors))
 	}
@@ -151,13 +157,45 @@ func TestDaysThatShortHistoriesMoveByOverFivePercentAreRefused(t *testing.T) {
 	}
 }
 
+// summarizeAcceptedDays returns the number of days that are not refused, and their largest error.
+func summarizeAcceptedDays(dayErrors []dayError) (dayCount int, maxError float64) {
+	for _, e := range dayErrors {
+		if !e.isRefused {
+			dayCount, maxError = dayCount+1, max(maxError, e.actual)
+		}
+	}
+	return dayCount, maxError
+}
+
+func TestDaysThatAShortPeriodMovesByOverFivePercentAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, startDayOfYear := range []int{1, 62, 123, 184, 245, 306} {
+		for _, profile := range []synthetic.Profile{synthetic.RooftopSolar, synthetic.HeatPump} {
+			f := newSeasonFixture(t, startDayOfYear)
+			homes := f.generateHomes(profile, 20)
+			expected := f.forecastFromCompleteHistories(homes)
+			for _, test := range []struct{ periodDayCount, historyDayCount int }{{28, 16}, {60, 16}, {28, 28}, {60, 60}, {90, 90}} {
+				parameters, err := ParseParameters(&f.record)
+				requireNoError(t, err)
+				parameters.DayCount = test.periodDayCount
+				record, err := parameters.NewRecord(time.Now())
+				requireNoError(t, err)
+				f.record.Parameters = record.Parameters
+				estimate := f.measureWithGaps([][2]int{{0, DefaultDayCount - test.historyDayCount}}, homes...)
+				if dayCount, maxError := summarizeAcceptedDays(f.compareDays(estimate, expected)); !(maxError <= 0.05) {
+					t.Errorf("%s, %+v from day %d: %d days are accepted, with errors up to %.3f", profile, test, startDayOfYear, dayCount, maxError)
+				}
+			}
+		}
+	}
+}
+
 func TestNinetyDaysOfLinearHomesGiveAMonthOfAcceptedDays(t *testing.T) {
 	t.Parallel()
 	f := newSeasonFixture(t, 111)
 	for name, computeLoad := range linearLoads {
 		home := f.newLinearHome(computeLoad)
-		dayErrors := f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, home), home)
-		if dayCount := len(slices.DeleteFunc(dayErrors, func(e dayError) bool { return e.isRefused })); dayCount < 30 {
+		if dayCount, _ := summarizeAcceptedDays(f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, home), home)); dayCount < 30 {
 			t.Errorf("%s: %d days are accepted, expected at least 30", name, dayCount)
 		}
 	}
