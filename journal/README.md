@@ -97,6 +97,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Admission of uploads](upload-admission.md) | Return times, and an overflow file | 42 s instead of 82 with 15% slow transfers |
 | [Narrow server links](link-congestion.md) | Windows that follow probes between the replicas | About 50 s at 40 Mbit/s, instead of no result |
 | [A floor under those windows](goodput-floor.md) | Any loss counts, and the goodput bounds the damage of a wrong report | About 55 s behind a policer, instead of no result |
+| [Large rosters under faults](large-rosters-under-faults.md) | Run up to 800,000 meters with replacements, power losses and slow disks | Two bugs, and no wrong total |
 | [Packets of an upload](upload-packets.md) | Five requests, one receive window, and priority for a resend | 20 packets after the roster instead of 33 |
 | [Cost of requests](request-cost.md) | The bundle with the announcement, P-256, and smaller TLS records | Seven requests instead of eight, and 29 packets instead of 33 |
 | [Balancing the uploads](upload-balancing.md) | The coordinator moves meters by remaining time, before their key if it can | 8.1 s instead of 12 with one replica at half speed, in a model |

@@ -115,6 +115,37 @@ func TestMeterWithoutATaskRedialsAfterADelayByItsID(t *testing.T) {
 	}
 }
 
+// No connection attempt is answered, and the coordinator shares the shard's network. Linux repeats a SYN after a second.
+func TestLargeFleetAsksTheCoordinatorForAMovedShardWithOneSYN(t *testing.T) {
+	for rosterSize, isLarge := range map[int]bool{40_000: false, 90_000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startIdleFixture(t, idleOptions{editPolicy: func(p *policy.Policy) { p.MinRosterSize, p.MaxRosterSize = rosterSize, 96_000 }})
+			config, addresses := f.config, f.task.Lease.Addresses
+			directory := &protocol.Directory{Coordinator: addresses[:3], Shards: [][]string{addresses[3:6]}}
+			config.Store, config.Servers = new(store.Memory), directory.Shards[0]
+			var probeCount, longProbeCount int
+			config.Network.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				start := time.Now()
+				if <-ctx.Done(); slices.Contains(directory.Coordinator, address) {
+					if probeCount++; time.Since(start) >= time.Second {
+						longProbeCount++
+					}
+				}
+				return nil, ctx.Err()
+			}
+			m, err := meter.New(config)
+			releasedtest.Check(t, err)
+			releasedtest.Check(t, m.InstallTask(wire.Marshal(f.task), directory))
+			ctx, cancel := context.WithTimeout(t.Context(), 9*time.Minute)
+			defer cancel()
+			_, _ = m.Participate(ctx) // ends with ctx
+			if probeCount == 0 || isLarge != (longProbeCount == 0) || isLarge && probeCount > 4 {
+				t.Errorf("with a roster of %d, the meter dials the coordinator %d times, of which %d repeat their SYN", rosterSize, probeCount, longProbeCount)
+			}
+		})
+	}
+}
+
 // Its ID suggests a fleet of a million, but may be a serial number in a pilot.
 func TestKnownIssueMeterWithoutATaskDialsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

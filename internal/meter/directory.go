@@ -135,7 +135,7 @@ func (m *Meter) hasShardMoved(ctx context.Context, addresses []string) bool {
 func (m *Meter) probeAnnouncement(ctx context.Context, addresses []string) *protocol.Announcement {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	session := m.device.Client.NewSession(addresses)
+	session := m.shard.NewProbeSession(addresses)
 	defer session.Close()
 	var announcement protocol.Announcement
 	request := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{m.view.version, protocol.PhaseIdle}, OnIdle: m.getIdleHandler()}
