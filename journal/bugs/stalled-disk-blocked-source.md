@@ -6,8 +6,6 @@
 
 **Cause.** The spooler read on only after a write had failed or succeeded, and its checkpoint was on the same disk.
 
-**Fix.** Writes run beside the reader, which goes on for 4 MiB. The checkpoint is in memory. Beyond 4 MiB the source waits, because dropping rows, as on a full disk, would lose most of a piped backfill on any slow disk.
+**Fix.** Writes run beside the reader, and the checkpoint is in memory. A first version kept 4 MiB on the heap and then let the source wait, which [lost rows and still broke the promise](spooler-lost-its-backlog.md).
 
-**Test.** `TestStalledDiskDelaysTheSourceOnlyAfterTheBacklogAndLosesNoRow`.
-
-**Cost.** During a backfill the spooler holds up to 4 MiB instead of 128 KiB, which its crash loses.
+**Test.** `TestSourceDoesNotWaitForAStalledDiskAndLosesNoRow`.

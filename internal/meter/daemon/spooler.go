@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"blindcohort/internal/meter/spool"
 	"blindcohort/internal/meter/store"
@@ -16,6 +18,9 @@ import (
 
 // SpoolerCheckpointDescriptor is the file descriptor at which the spooler finds its [spool.Stream.Checkpoint].
 const SpoolerCheckpointDescriptor = 3
+
+// backlogTimeout limits the time for which a stopping meter stores the unwritten rows. systemd waits for 90 s.
+const backlogTimeout = time.Minute
 
 // spooler runs the process of [Options.SpoolerCommand], if there is one. The time of its exit may depend on the readings, so
 // it is replaced only inside a window.
@@ -50,9 +55,15 @@ func startSpooler(ctx context.Context, options *Options, input *os.File) (*spool
 	return s, nil
 }
 
-func (s *spooler) startProcess() error {
+// newCommand returns a spooler that continues the checkpoint.
+func (s *spooler) newCommand(input io.Reader) *exec.Cmd {
 	command := exec.Command(s.SpoolerCommand[0], s.SpoolerCommand[1:]...)
-	command.Stdin, command.Stderr, command.ExtraFiles = s.input, os.Stderr, []*os.File{s.checkpoint}
+	command.Stdin, command.Stderr, command.ExtraFiles = input, os.Stderr, []*os.File{s.checkpoint}
+	return command
+}
+
+func (s *spooler) startProcess() error {
+	command := s.newCommand(s.input)
 	err := subprocess.StartBound(command, func(err error) {
 		// With the status 0 the input has ended, and with 1 the spooler has refused it and logged the cause.
 		if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.ExitCode() != 1 {
@@ -71,7 +82,7 @@ func (s *spooler) startProcess() error {
 func (s *spooler) replaceCrashedProcess() {
 	select {
 	case cause := <-s.crashes:
-		s.Logger.Warn("the reader of standard input has crashed, and is replaced", "error", cause)
+		s.Logger.Warn("the reader of standard input has crashed, and is replaced; rows that arrived during the crash may be lost", "error", cause)
 		if err := s.startProcess(); err != nil {
 			s.crashes <- err
 		}
@@ -80,7 +91,27 @@ func (s *spooler) replaceCrashedProcess() {
 }
 
 func (s *spooler) stopProcess() {
-	if s.process != nil {
-		_, _ = s.process.Kill(), s.checkpoint.Close()
+	if s.process == nil {
+		return
+	}
+	defer s.checkpoint.Close()
+	if _ = s.process.Kill(); spool.HasBacklog(s.checkpoint) { // The process may have ended.
+		if err := s.storeBacklog(); spool.HasBacklog(s.checkpoint) {
+			s.Logger.Error("the last rows of standard input are not stored; send them again after the next start", "error", err)
+		}
+	}
+}
+
+// storeBacklog runs a spooler without input, because the last one may have crashed, or got the meter's signal too.
+func (s *spooler) storeBacklog() error {
+	command, result := s.newCommand(nil), make(chan error, 1)
+	if err := subprocess.StartBound(command, func(err error) { result <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(backlogTimeout):
+		return errors.Join(fmt.Errorf("the disk has not taken them within %v", backlogTimeout), command.Process.Kill())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"blindcohort/internal/forecasting/readings"
@@ -41,6 +42,25 @@ func TestKilledSpoolerIsReplacedAndGetsTheRestOfTheInput(t *testing.T) {
 	}
 	if content, err := os.ReadFile(filepath.Join(directory, "lines")); string(content) != "first\nsecond\n" {
 		t.Errorf("the spoolers have read %q with error %v, expected both lines", content, err)
+	}
+}
+
+func TestStoppingMeterStoresTheBacklogOrReportsIt(t *testing.T) {
+	t.Parallel()
+	for _, isStored := range []bool{true, false} {
+		script := "cat"
+		if isStored {
+			script += " && : >/dev/fd/3"
+		}
+		options, log := &Options{StateDirectory: t.TempDir()}, new(strings.Builder)
+		s, _ := startTestSpooler(t, options, script)
+		if err := s.checkpoint.Truncate(1 << 20); err != nil {
+			t.Fatal(err)
+		}
+		options.Logger = slog.New(slog.NewTextHandler(log, nil))
+		if s.stopProcess(); strings.Contains(log.String(), "not stored") == isStored {
+			t.Errorf("after the spooler %q, the log is %q", script, log)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 		}
 		for _, wrap := range []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.OneByteReader} {
 			directory := t.TempDir()
-			requireNoError(t, copyStream(t.Context(), directory, wrap(strings.NewReader(c.input))))
+			requireNoError(t, copyStream(t, directory, wrap(strings.NewReader(c.input))))
 			if actual := loadStreamFiles(t, directory); !slices.Equal(actual, c.expected) {
 				t.Errorf("%s: the files are %q, expected %q", name, actual, c.expected)
 			}
@@ -75,13 +75,9 @@ func TestOtherHeaderInsideAStreamStartsASegment(t *testing.T) {
 }
 
 func TestReplacementContinuesUnderAShorterHeader(t *testing.T) {
-	directory := t.TempDir()
-	checkpoint, err := os.Create(filepath.Join(directory, "checkpoint"))
-	requireNoError(t, err)
-	defer checkpoint.Close()
+	directory, stream := t.TempDir(), newStream(t, nil)
 	for _, text := range []string{testHeader + row1 + "time,wh\n" + row1, row2} {
-		stream := newStream(strings.NewReader(text))
-		stream.Checkpoint = checkpoint
+		stream.Input = strings.NewReader(text)
 		requireNoError(t, New(directory).CopyStream(t.Context(), stream))
 	}
 	expectContent(t, directory, "time,wh\n"+row1+row2)

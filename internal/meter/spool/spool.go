@@ -8,7 +8,7 @@
 //     marks a segment as merged once the history has its rows, and only a merged segment is ever removed.
 //
 // The worker reads a [View]. It takes no lock, because it may be stopped at any time. The package handles plaintext
-// readings, so the process that uses the network may call only [GetPath] and [Spool.LabelReleasedLog].
+// readings, so the process that uses the network may call only [GetPath], [HasBacklog] and [Spool.LabelReleasedLog].
 package spool
 
 import (
@@ -34,6 +34,8 @@ const (
 	defaultCapacity = 60 << 20
 	// defaultRepairSize holds a window of 400 days of 5-minute rows, and two earlier segments.
 	defaultRepairSize = 7 << 20
+	// defaultBacklogCapacity is the size of a full spool, so a stream that outruns the disk loses no row that an empty spool would take.
+	defaultBacklogCapacity = 64 << 20
 	// maxMergedSize holds 400 days of rows of one minute.
 	maxMergedSize = 24 << 20
 )
@@ -75,11 +77,16 @@ type Spool struct {
 	LogSize, Capacity int64
 	// MaxRepairSize limits the rows that the worker reads at once to join late rows with earlier ones.
 	MaxRepairSize int64
+	// BacklogCapacity limits the rows of a stream that wait in memory for a slow or stalled disk.
+	BacklogCapacity int64
 }
 
 // New returns the spool of stateDirectory.
 func New(stateDirectory string) *Spool {
-	return &Spool{FS: osFS{vfs.OS}, Directory: filepath.Join(stateDirectory, DirectoryName), LogSize: defaultLogSize, Capacity: defaultCapacity, MaxRepairSize: defaultRepairSize}
+	return &Spool{
+		FS: osFS{vfs.OS}, Directory: filepath.Join(stateDirectory, DirectoryName),
+		LogSize: defaultLogSize, Capacity: defaultCapacity, MaxRepairSize: defaultRepairSize, BacklogCapacity: defaultBacklogCapacity,
+	}
 }
 
 // GetPath returns the log of the spool in stateDirectory. As a readings file, that path stands for the whole spool.

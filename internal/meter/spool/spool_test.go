@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,14 +34,17 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func copyStream(ctx context.Context, directory string, input io.Reader) error {
-	return New(directory).CopyStream(ctx, newStream(input))
+func copyStream(t *testing.T, directory string, input io.Reader) error {
+	return New(directory).CopyStream(t.Context(), newStream(t, input))
 }
 
 var testSettings = Settings{ID: "id", Options: new(readings.Options)}
 
-func newStream(input io.Reader) Stream {
-	return Stream{Input: input, Settings: testSettings, LoadErasureID: func() int64 { return 0 }, Logger: slog.New(slog.DiscardHandler)}
+func newStream(t *testing.T, input io.Reader) Stream {
+	checkpoint, err := os.Create(filepath.Join(t.TempDir(), "checkpoint"))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = checkpoint.Close() })
+	return Stream{Input: input, Checkpoint: checkpoint, Settings: testSettings, LoadErasureID: func() int64 { return 0 }, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func expectContent(t *testing.T, directory, expected string) {
@@ -69,7 +71,7 @@ func TestStreamsContinueTheFile(t *testing.T) {
 			for _, wrap := range []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.OneByteReader} {
 				directory := t.TempDir()
 				for _, text := range c.streams {
-					requireNoError(t, copyStream(t.Context(), directory, wrap(strings.NewReader(text))))
+					requireNoError(t, copyStream(t, directory, wrap(strings.NewReader(text))))
 				}
 				expectContent(t, directory, c.expected)
 			}
@@ -81,7 +83,7 @@ func TestOtherInputIsRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "no CSV header", row1: "no CSV header", strings.Repeat(row1, 9999): "no CSV header", strings.Repeat("1,2\r", bufferSize): "line feed",
 	} {
-		if err := copyStream(t.Context(), t.TempDir(), strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := copyStream(t, t.TempDir(), strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.40q: error is %v, expected %q", text, err, expected)
 		}
 	}
@@ -98,7 +100,7 @@ func (f readerFunc) Read([]byte) (int, error) {
 func TestRowsAreStoredBeforeTheNextArrivesAndCanBeErased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
-		requireNoError(t, copyStream(t.Context(), directory, io.MultiReader(strings.NewReader(testHeader+row1+row2[:5]), readerFunc(func() {
+		requireNoError(t, copyStream(t, directory, io.MultiReader(strings.NewReader(testHeader+row1+row2[:5]), readerFunc(func() {
 			synctest.Wait()
 			expectContent(t, directory, testHeader+row1)
 			requireNoError(t, New(directory).EraseRows(t.Context(), func() error { return nil }))
@@ -120,7 +122,7 @@ func TestInterruptedRowIsRemoved(t *testing.T) {
 func TestOtherHeaderKeepsTheEarlierRows(t *testing.T) {
 	directory := t.TempDir()
 	for _, text := range []string{testHeader + row1, "timestamp,wh\n" + row2} {
-		requireNoError(t, copyStream(t.Context(), directory, strings.NewReader(text)))
+		requireNoError(t, copyStream(t, directory, strings.NewReader(text)))
 	}
 	paths, err := filepath.Glob(filepath.Join(directory, DirectoryName, "0*"+segmentSuffix))
 	if requireNoError(t, err); len(paths) != 1 {
@@ -133,13 +135,9 @@ func TestOtherHeaderKeepsTheEarlierRows(t *testing.T) {
 
 func TestReplacementContinuesTheStreamAtAWholeLine(t *testing.T) {
 	for _, size := range []int{0, 5} {
-		directory := t.TempDir()
-		checkpoint, err := os.Create(filepath.Join(directory, "checkpoint"))
-		requireNoError(t, err)
-		defer checkpoint.Close()
+		directory, stream := t.TempDir(), newStream(t, nil)
 		for _, text := range []string{testHeader + row1 + row1[:size], row1[size:] + row2} {
-			stream := newStream(strings.NewReader(text))
-			stream.Checkpoint = checkpoint
+			stream.Input = strings.NewReader(text)
 			requireNoError(t, New(directory).CopyStream(t.Context(), stream))
 		}
 		expectContent(t, directory, testHeader+strings.Repeat(row1, 2-min(size, 1))+row2)
@@ -165,7 +163,7 @@ func TestSourceDoesNotWaitForAFullDisk(t *testing.T) {
 			var erasureID atomic.Int64
 			directory, result := t.TempDir(), make(chan error)
 			input, source := io.Pipe()
-			s, stream := New(directory), newStream(input)
+			s, stream := New(directory), newStream(t, input)
 			disk := &fullFS{FS: s.FS}
 			s.FS, s.LogSize, stream.LoadErasureID = disk, 2*maxBacklogSize, erasureID.Load
 			go func() { result <- s.CopyStream(t.Context(), stream) }()
@@ -176,67 +174,19 @@ func TestSourceDoesNotWaitForAFullDisk(t *testing.T) {
 			}
 			writeText(testHeader + row1)
 			disk.isFull.Store(true)
+			writeText(row2)
 			start := time.Now()
 			if writeText(strings.Repeat(row2, 2*maxBacklogSize/len(row2))); time.Since(start) > 0 {
 				t.Errorf("the source has waited for %v", time.Since(start))
 			}
 			if isErased {
-				erasureID.Add(1)
+				erasureID.Store(time.Now().UnixNano())
 			}
 			disk.isFull.Store(false)
 			requireNoError(t, errors.Join(source.Close(), <-result))
 			content, err := os.ReadFile(GetPath(directory))
 			if size := strings.Count(string(content), row2) * len(row2); isErased && size > 0 || !isErased && (size < maxBacklogSize-2*bufferSize || size > maxBacklogSize) {
 				t.Errorf("%d bytes of the rows are stored with error %v, expected about %d, or none after an erasure", size, err, maxBacklogSize)
-			}
-		})
-	}
-}
-
-// stalledFS blocks each append until resumed is closed.
-type stalledFS struct {
-	FS
-	resumed chan struct{}
-}
-
-func (f stalledFS) OpenForWriting(path string) (WritableFile, error) {
-	<-f.resumed
-	return f.FS.OpenForWriting(path)
-}
-
-func TestStalledDiskDelaysTheSourceOnlyAfterTheBacklogAndLosesNoRow(t *testing.T) {
-	for _, isErased := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			var erasureID, sentSize atomic.Int64
-			directory, result := t.TempDir(), make(chan error)
-			input, source := io.Pipe()
-			s, stream := New(directory), newStream(input)
-			disk := stalledFS{s.FS, make(chan struct{})}
-			s.FS, s.LogSize, stream.LoadErasureID = disk, 4*maxBacklogSize, erasureID.Load
-			go func() { result <- s.CopyStream(t.Context(), stream) }()
-			_, err := io.WriteString(source, testHeader+row1)
-			requireNoError(t, err)
-			synctest.Wait()
-			go func() {
-				for rows := strings.Repeat(row2, 1000); sentSize.Load() < maxBacklogSize*3/2; sentSize.Add(int64(len(rows))) {
-					_, _ = io.WriteString(source, rows) // The content shows an error.
-				}
-				_ = source.Close()
-			}()
-			synctest.Wait()
-			backlogSize := sentSize.Load()
-			if backlogSize < maxBacklogSize-2*bufferSize || backlogSize > maxBacklogSize+2*bufferSize {
-				t.Errorf("the source waits after %d bytes, expected about %d", backlogSize, maxBacklogSize)
-			}
-			if isErased {
-				erasureID.Add(1)
-			}
-			close(disk.resumed)
-			requireNoError(t, <-result)
-			content, err := os.ReadFile(GetPath(directory))
-			absentSize := sentSize.Load() - int64(strings.Count(string(content), row2)*len(row2))
-			if !isErased && absentSize != 0 || isErased && (absentSize < maxBacklogSize-4*bufferSize || absentSize > backlogSize) {
-				t.Errorf("%d bytes of the rows are absent with error %v, expected none, or the backlog after an erasure", absentSize, err)
 			}
 		})
 	}
@@ -259,7 +209,7 @@ func TestKnownIssueSpoolerSyncsOutsideTheWindows(t *testing.T) {
 		s, result := New(t.TempDir()), make(chan error)
 		disk := &syncCountingFS{FS: s.FS}
 		s.FS = disk
-		go func() { result <- s.CopyStream(t.Context(), newStream(input)) }()
+		go func() { result <- s.CopyStream(t.Context(), newStream(t, input)) }()
 		for _, text := range []string{testHeader, row1, row2} {
 			_, err := io.WriteString(source, text)
 			requireNoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"regexp"
 	"slices"
 	"unicode"
@@ -18,7 +19,7 @@ import (
 const (
 	// bufferSize limits a line, and the lines above the first row.
 	bufferSize = 64 << 10
-	// maxBatchSize limits the rows of one write.
+	// maxBatchSize is the size from which a write takes no further rows.
 	maxBatchSize = 2 * bufferSize
 	// maxBacklogSize limits the rows that wait in memory while the spool cannot be written.
 	maxBacklogSize = 4 << 20
@@ -164,29 +165,28 @@ func (h *header) checkLines(isEnd bool) error {
 type Stream struct {
 	Input    io.Reader
 	Settings Settings
-	// Checkpoint, unless it is nil, lets another process continue Input after this one is killed. It starts empty.
-	Checkpoint interface {
-		io.ReaderAt
-		io.WriterAt
-	}
-	// LoadErasureID returns a value that changes with each erasure. It is called concurrently.
+	// Checkpoint is a file in memory, with which another process continues after this one is killed. It starts empty.
+	Checkpoint *os.File
+	// LoadErasureID returns the Unix time of the last erasure in nanoseconds, or 0.
 	LoadErasureID func() int64
 	Logger        *slog.Logger
 }
 
-// CopyStream appends the CSV lines of the input to the spool as they arrive, until the input ends. It reads up to
-// maxBacklogSize ahead of its writes. It drops further rows while those fail, and waits while they are only slow.
+// CopyStream appends the CSV lines of the input to the spool as they arrive, until the input ends. The input never waits for the
+// disk. Rows are dropped and logged while [Spool.BacklogCapacity] is unwritten, or maxBacklogSize if the writes fail.
 func (s *Spool) CopyStream(ctx context.Context, stream Stream) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reader, batches := &streamReader{Stream: &stream, header: header{options: stream.Settings.Options}}, make(chan rowBatch)
+	unwritten, err := openBacklog(stream.Checkpoint, s.BacklogCapacity)
+	if err != nil {
+		return err
+	}
+	w := &streamWriter{Stream: &stream, spool: s, backlog: unwritten, arrivals: make(chan struct{}, 1)}
+	reader := &streamReader{Stream: &stream, header: header{options: stream.Settings.Options}}
 	var readErr error
 	go func() {
-		defer close(batches)
-		readErr = reader.readBatches(ctx, batches)
+		defer close(w.arrivals)
+		readErr = reader.readBatches(ctx, w.addBatch)
 	}()
-	w := streamWriter{Stream: &stream, spool: s}
-	if err := w.writeBatches(ctx, batches); err != nil {
+	if err := w.writeBatches(ctx); err != nil {
 		return err
 	}
 	return readErr
@@ -260,15 +260,12 @@ func (r *streamReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *streamReader) saveCheckpoint() {
-	if r.Checkpoint != nil {
+	if len(r.header.lines) <= bufferSize { // A longer one ends the stream.
 		_, _ = r.Checkpoint.WriteAt(slices.Concat([]byte{r.position}, r.header.lines, []byte("\n")), 0) // Only a replacement needs it.
 	}
 }
 
 func (r *streamReader) loadCheckpoint() {
-	if r.Checkpoint == nil {
-		return
-	}
 	if content, _ := io.ReadAll(io.NewSectionReader(r.Checkpoint, 0, 1+bufferSize)); len(content) > 0 {
 		r.position = content[0]
 		for line := range bytes.Lines(content[1:]) {
@@ -280,7 +277,7 @@ func (r *streamReader) loadCheckpoint() {
 	}
 }
 
-func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch) error {
+func (r *streamReader) readBatches(ctx context.Context, addBatch func(rowBatch)) error {
 	r.loadCheckpoint()
 	var rows []byte
 	addRow := func(line []byte) {
@@ -288,10 +285,7 @@ func (r *streamReader) readBatches(ctx context.Context, batches chan<- rowBatch)
 		r.recordTitle(line)
 	}
 	sendRows := func() {
-		select {
-		case batches <- rowBatch{r.header.lines, rows}:
-		case <-ctx.Done():
-		}
+		addBatch(rowBatch{r.header.lines, rows})
 		rows = nil
 	}
 	for lines, isSkipping := bufio.NewReaderSize(r, bufferSize), r.position == insideLine; ; {

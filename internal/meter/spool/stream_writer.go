@@ -3,117 +3,78 @@ package spool
 import (
 	"bytes"
 	"context"
-	"errors"
+	"sync/atomic"
 	"time"
+
+	"blindcohort/internal/platform/ctxtime"
 )
 
 const retryDelay = 10 * time.Second
 
-// streamWriter holds the rows that are not stored yet.
+// streamWriter stores the rows of a stream through a backlog, so that the reader never waits for the disk.
 type streamWriter struct {
 	*Stream
 	spool        *Spool
-	backlog      []rowBatch // Consecutive ones have different headers.
-	erasureID    int64      // when the rows of backlog arrived
-	droppedCount int
-	// writtenSize is the part of the first rows of backlog that the running write has.
-	writtenSize int
+	backlog      *backlog
+	arrivals     chan struct{} // has an element after addBatch, and is closed at the end of the input
+	isFailing    atomic.Bool
+	droppedCount atomic.Int64
 }
 
-// writeBatches stores batches until that is closed. A write runs in a goroutine, so that a stalled disk does not block the source.
-func (w *streamWriter) writeBatches(ctx context.Context, batches <-chan rowBatch) error {
-	var (
-		retry  <-chan time.Time // not nil while writes fail
-		result <-chan error     // not nil during a write
-	)
-	for isFailing := false; batches != nil || len(w.backlog) > 0; {
-		if result == nil && retry == nil && len(w.backlog) > 0 {
-			result = w.startWrite(ctx)
+// addBatch is the reader's side. It never accesses the disk.
+func (w *streamWriter) addBatch(batch rowBatch) {
+	maxSize := w.spool.BacklogCapacity
+	if w.isFailing.Load() {
+		maxSize = maxBacklogSize
+	}
+	if err := w.backlog.addBatch(batch, time.Now().UnixNano(), maxSize); err != nil {
+		if count := int64(bytes.Count(batch.rows, []byte("\n"))); count > 0 && w.droppedCount.Add(count) == count {
+			w.Logger.Error("further readings of standard input are dropped until the disk has caught up", "error", err)
 		}
-		input := batches
-		if !isFailing && w.measureBacklog() > maxBacklogSize-maxBatchSize {
-			input = nil
+	}
+	select {
+	case w.arrivals <- struct{}{}:
+	default:
+	}
+}
+
+// writeBatches returns once the input has ended and all rows are stored.
+func (w *streamWriter) writeBatches(ctx context.Context) error {
+	for isOpen := true; ; {
+		for !w.backlog.isEmpty() {
+			err := w.spool.runLocked(ctx, func() error { return w.writeFirstRecords(ctx) })
+			if w.isFailing.Store(err != nil); err != nil {
+				w.Logger.Error("the readings of standard input cannot be stored; retrying", "error", err, "dropped_rows", w.droppedCount.Load())
+				if err := ctxtime.Sleep(ctx, retryDelay); err != nil {
+					return err
+				}
+			}
+		}
+		if count := w.droppedCount.Swap(0); count > 0 {
+			w.Logger.Warn("the readings of standard input are stored again", "dropped_rows", count)
+		}
+		if !isOpen {
+			return nil
 		}
 		select {
 		case <-ctx.Done():
-			if result != nil {
-				return errors.Join(ctx.Err(), <-result)
-			}
 			return ctx.Err()
-		case <-retry:
-			retry = nil
-		case err := <-result:
-			if result, isFailing = nil, err != nil; isFailing {
-				w.Logger.Error("the readings of standard input cannot be stored; retrying", "error", err, "dropped_rows", w.droppedCount)
-				retry = time.After(retryDelay)
-			} else {
-				w.removeWrittenRows()
-			}
-		case batch, isOpen := <-input:
-			if isOpen {
-				w.addBatch(batch, isFailing)
-			} else {
-				batches = nil
-			}
-		}
-	}
-	return nil
-}
-
-func (w *streamWriter) measureBacklog() (size int) {
-	for _, waiting := range w.backlog {
-		size += len(waiting.header) + len(waiting.rows)
-	}
-	return size
-}
-
-func (w *streamWriter) addBatch(batch rowBatch, mayDrop bool) {
-	w.applyErasure()
-	switch last := len(w.backlog) - 1; {
-	case mayDrop && w.measureBacklog()+len(batch.rows) > maxBacklogSize:
-		w.droppedCount += bytes.Count(batch.rows, []byte("\n"))
-	case last >= 0 && bytes.Equal(w.backlog[last].header, batch.header):
-		w.backlog[last].rows = append(w.backlog[last].rows, batch.rows...)
-	default:
-		w.backlog = append(w.backlog, batch)
-	}
-}
-
-func (w *streamWriter) applyErasure() {
-	if id := w.LoadErasureID(); id != w.erasureID {
-		w.erasureID, w.writtenSize = id, 0
-		for index := range w.backlog {
-			w.backlog[index].rows = nil
+		case _, isOpen = <-w.arrivals:
 		}
 	}
 }
 
-// startWrite appends the first rows of the backlog, unless an erasure has happened by the time that it has the lock.
-func (w *streamWriter) startWrite(ctx context.Context) <-chan error {
-	w.applyErasure()
-	next, erasureID, result := w.backlog[0], w.erasureID, make(chan error, 1)
-	w.writtenSize = bytes.LastIndexByte(next.rows[:min(len(next.rows), maxBatchSize)], '\n') + 1
-	next.rows = next.rows[:w.writtenSize]
-	go func() {
-		result <- w.spool.runLocked(ctx, func() error {
-			if w.LoadErasureID() != erasureID {
-				next.rows = nil
-			}
-			return w.spool.appendRows(ctx, w.Settings, next.header, next.rows)
-		})
-	}()
-	return result
-}
-
-func (w *streamWriter) removeWrittenRows() {
-	if w.backlog[0].rows = w.backlog[0].rows[w.writtenSize:]; len(w.backlog[0].rows) > 0 {
-		return
+// writeFirstRecords requires the lock, which excludes an erasure.
+func (w *streamWriter) writeFirstRecords(ctx context.Context) error {
+	erasureTime := w.LoadErasureID()
+	if erasureTime > time.Now().UnixNano() { // The clock has been set back since.
+		erasureTime = 0
 	}
-	if w.backlog = w.backlog[1:]; len(w.backlog) > 0 {
-		return
+	batch, end, err := w.backlog.readFirstRecords(erasureTime)
+	if err != nil {
+		return err
+	} else if err := w.spool.appendRows(ctx, w.Settings, batch.header, batch.rows); err != nil {
+		return err
 	}
-	if w.backlog = nil; w.droppedCount > 0 {
-		w.Logger.Warn("the readings of standard input are stored again", "dropped_rows", w.droppedCount)
-		w.droppedCount = 0
-	}
+	return w.backlog.removeRecords(end)
 }

@@ -2,6 +2,8 @@ package worker
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -25,10 +27,13 @@ func TestRowsOnBothSidesOfATornRowAndAWiderHeaderAreRead(t *testing.T) {
 				input += timestamp + ",230,1\n"
 			}
 		}
+		checkpoint, err := os.Create(filepath.Join(t.TempDir(), "checkpoint"))
+		requireNoError(t, err)
 		requireNoError(t, f.spool.CopyStream(t.Context(), spool.Stream{
 			Input: strings.NewReader(input), Settings: spool.Settings{ID: ComputeSettingsID(f.Readings), Options: &f.Readings},
-			LoadErasureID: func() int64 { return 0 }, Logger: slog.New(slog.DiscardHandler),
+			Checkpoint: checkpoint, LoadErasureID: func() int64 { return 0 }, Logger: slog.New(slog.DiscardHandler),
 		}))
+		requireNoError(t, checkpoint.Close())
 		f.expectHours(24)
 	}
 }
