@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 )
 
@@ -26,6 +27,12 @@ func (v *View) MarkMerged(runs []Run, isMerged func(PartID) bool) (markedCount i
 			stems = stems[:max(len(stems)-1, 0)]
 		}
 		for _, stem := range slices.DeleteFunc(stems, func(stem string) bool { return slices.Contains(unmergedStems, stem) }) {
+			// A killed worker may have replaced the history without the sync of the state directory.
+			if markedCount == 0 {
+				if err := s.FS.SyncDirectory(filepath.Dir(s.Directory)); err != nil {
+					return 0, err
+				}
+			}
 			if err := s.FS.Rename(s.getPath(stem+segmentSuffix), s.getPath(stem+mergedSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return markedCount, err
 			}
