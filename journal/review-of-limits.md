@@ -54,9 +54,9 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | Unsigned requests for the round key | A meter of the roster can sign | Sign the request on a new connection | Open. It needs a wire version |
 | The authority's clock precedes a lost revocation | The two revocations need no order if the second covers every certificate | Revoke a name for good, and issue its successor under another. That changes `renew` and the recovery. `operator task` already warns of a clock that is an hour behind, but cannot know that the lost one was ahead | Open |
 | Two of the coordinator's clocks disagree | There are more witnesses: the times in the log, the shards' clocks, and the offset that each replica had while all three ran | Let every replica sample the others, and reject a clock that precedes the log | Open. A clock that jumps ahead at a reboot, without another machine, would remain a limit |
-| The spooler's syncs | The row's own remedy applies to the spooler, and standard input confirms no row | Sync at fixed times, also when idle. It costs flash wear, and the rows of one period in a power cut | Open. Other writers are a limit |
+| The spooler's syncs | The row's own remedy applies to the spooler, and standard input confirms no row | Sync at fixed times, also when idle. It costs flash wear, and the rows of one period in a power cut | Open. So are the other writers, since the meter's own writes could [take a fixed time](bugs/spooler-syncs-outside-the-windows.md) |
 | Outages of over four months | The mean gaps are equal, but each home knows its own | Upload the share of such homes and refuse the result, or let those homes upload zeros | Open |
-| A rotation after the only pass of the repeated hour | Each file alone is ambiguous, but the meter has read both, and stores the last rows | Apply the rule for a single pass to the joined rows, and void the stored hour | Open |
+| A rotation after the only pass of the repeated hour | Each file alone is ambiguous, but the meter has read both, and stores the last rows | Apply the rule for a single pass to the joined rows, and void the stored hour | [Fixed](bugs/rotation-after-the-only-pass.md) |
 
 ### Further limits that hold
 
@@ -104,3 +104,12 @@ The developer of [the fallback to the lease](bugs/meter-ignored-its-lease-addres
 A meter learns only from connections that it opens, to the addresses in its `--server` and its last lease, and it now tries all of them. Take two histories in which none of those answers again, and in which the cluster
 has moved to different addresses. The meter's input is equal in both, so it dials the same addresses, and an operator can choose others. Searching for the cluster would let a server's name or a scan reach the home's network.
 A third party that names the new address is one more machine that can be lost, and a host name whose record the operator changes already is one. Nothing is lost or charged, and the meter keeps forecasting with its last models.
+
+## Unwritten rows and unread context
+
+The model that [fixed the spooler's backlog](bugs/spooler-lost-its-backlog.md) wrote these arguments, and nobody has reviewed them.
+
+A source that never waits can write any number of rows while the disk takes none, so some must be dropped, and the log counts them. A row that the source has written to a pipe is in memory until the disk has it, and a pipe tells the source nothing about that moment.
+No program can keep such a row through a power cut. Letting the source wait would shorten that time but not remove it, and a logger that waits misses readings.
+
+A first row that ends at a clock change has the same bytes as one of a home whose offset never changed. Likewise, a file without a header has the same bytes under the earlier columns. Refusing those inputs would lose the first hour of every such meter, or every row after each truncation.

@@ -12,4 +12,4 @@
 
 **Cost.** A register without the second pass also lacks the hour before it, which was right.
 
-**Open.** A rotation without an overlap directly after the single pass leaves the wrong hour: `TestKnownIssueRotationAfterTheOnlyPassKeepsAWrongHour`.
+A rotation next to the single pass [needed another fix](rotation-after-the-only-pass.md).

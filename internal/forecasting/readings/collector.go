@@ -63,6 +63,8 @@ type channel struct {
 	known KnownChannel
 	// startsWithFault means that the register's last row before this file was a fault.
 	startsWithFault bool
+	// rowBeforeOutage is the result of [collector.findRowBeforeOutage].
+	rowBeforeOutage *sample
 	// groupKey is equal for the tariffs of one channel.
 	groupKey string
 	// resetIndexes holds the sorted indexes of the readings from which a register counts anew.
@@ -116,6 +118,8 @@ type collector struct {
 	startColumn, declaredTimestamps string
 	// isChangeLog means that the table has a row for each change of a value.
 	isChangeLog bool
+	// isFirstLineTorn is the result of that function for a file without a header.
+	isFirstLineTorn bool
 	// columnSuffixes holds what the value columns append to the names in the channel column.
 	columnSuffixes []string
 	// numberCounts counts the rows with the interval numbers 0 and 1.

@@ -225,7 +225,14 @@ func (r *intervalRows) addSegments(ch *channel) error {
 		if index%cancellationStride == 0 && r.checkCanceled() != nil {
 			return r.checkCanceled()
 		}
-		s := &ch.samples[index]
+		s, previous := &ch.samples[index], ch.rowBeforeOutage
+		if index > 0 {
+			previous = &ch.samples[index-1]
+		}
+		if !ch.isSparse && !ch.isUnused && r.hidesClockChange(previous, s) {
+			r.addWarning(WarningIgnoredData, s.line, "the clocks have changed since the previous row, so this row's hour is unknown; pass --time-zone")
+			continue
+		}
 		second, length, status := r.measureRow(ch, index, hasRow)
 		g, interval := segment{r.buildSpan(second, length), s.value, s.line, s.offsetMinutes}, int64(s.intervalMinutes)*60
 		// An interval that ends at a daylight-saving transition starts with the earlier offset.

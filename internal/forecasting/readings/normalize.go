@@ -50,7 +50,9 @@ func (c *collector) buildFile() (*File, error) {
 		if p := m.findPeriod(); p.isEmpty() {
 			continue
 		}
+		var uncertainHours []int32
 		if c.isGrowing { // The file has one meter.
+			uncertainHours = c.listHoursBeforeSinglePasses(m)
 			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
 			file.rowHours, file.lateLines, file.sparseHours = m.rowHours, m.lateLines, m.sparseHours
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)
@@ -67,11 +69,13 @@ func (c *collector) buildFile() (*File, error) {
 			c.reportConstantHours(m)
 			file.homes = append(file.homes, c.grid.buildSeries(m.id))
 			if c.isGrowing {
+				file.homes[0].removeHours(uncertainHours)
 				file.inferredIntervals, file.occurrences = c.listInferredIntervals(m, &file.homes[0]), c.grid.listOccurrences()
 			}
 		}
 		if c.isGrowing {
 			file.incomplete, file.faultyHours, file.dateOrder = c.describeFailedChannels(m), c.grid.selectFaultyHours(file.coveredRowHours), c.dateOrder
+			file.faultyHours = slices.Compact(slices.Sorted(slices.Values(append(file.faultyHours, uncertainHours...))))
 			file.firstCoveredHour = max(file.firstCoveredHour, file.firstReliableHour-1)
 			if !m.hasOptionalChannel() {
 				file.firstReliableHour = 0

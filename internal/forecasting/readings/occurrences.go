@@ -83,10 +83,16 @@ func (ch *channel) isContinuedBy(next *channel) bool {
 	})
 }
 
+// dependsOnPass reports whether the hour before a repeated one depends on the pass of the first row of ch in that one.
+func (c *collector) dependsOnPass(ch *channel) bool {
+	return c.timeBase == csvfile.BaseWallClock && (c.Values == Cumulative || c.Timestamps == IntervalEnd) && !c.isDeclaredSparse(ch)
+}
+
 // markSinglePasses makes faults of a register's wall-clock readings in a repeated hour that has occurred once, between other readings.
-// Any of the steps to, between and from them may include the absent hour. The samples are sorted.
+// Any of the steps to, between and from them may include the absent hour. Of the ends of intervals, only the one at the start of that
+// hour is a fault, since it may end either the hour before or the first pass. The samples are sorted.
 func (c *collector) markSinglePasses(ch *channel) {
-	if c.timeBase != csvfile.BaseWallClock || c.Values != Cumulative || c.isDeclaredSparse(ch) {
+	if !c.dependsOnPass(ch) {
 		return
 	}
 	startIndex, hasSecondPass := 0, false
@@ -97,11 +103,47 @@ func (c *collector) markSinglePasses(ch *channel) {
 			continue
 		}
 		if startIndex > 0 && startIndex < index && !hasSecondPass {
-			c.addWarning(WarningIgnoredData, ch.samples[startIndex].line, "the hour that the clocks repeat occurs once, so its readings have no certain time and are skipped")
-			for ; startIndex < index; startIndex++ {
-				ch.samples[startIndex].value = math.NaN()
+			pass := ch.samples[startIndex:index]
+			if c.Values != Cumulative {
+				start, _, _ := c.zone.findNextRepetition(pass[0].minute)
+				pass = pass[:(&channel{samples: pass}).countSamplesBefore(int64(start)*60+maxJitterSeconds+1)]
+			}
+			for position := range pass {
+				c.addWarning(WarningIgnoredData, pass[position].line, "the hour that the clocks repeat occurs once, so this row has no certain time and is skipped")
+				pass[position].value = math.NaN()
 			}
 		}
 		startIndex, hasSecondPass = index+1, false
 	}
+}
+
+// findNextRepetition returns the UTC minutes at which both passes start, if the next change after utcMinute sets the clocks back.
+func (z *zoneCache) findNextRepetition(utcMinute int32) (firstStart, secondStart int32, exists bool) {
+	offset := z.getOffset(utcMinute)
+	if z.end == math.MaxInt64 {
+		return 0, 0, false
+	}
+	secondStart = int32(z.end / 60)
+	firstStart = secondStart - offset + z.getOffset(secondStart)
+	return firstStart, secondStart, firstStart < secondStart
+}
+
+// listHoursBeforeSinglePasses is markSinglePasses for a pass that follows or ends the previous load's last rows, as after a rotation.
+// It returns the local clock hours before such passes, which that load may have stored. The samples are sorted, and not yet joined.
+func (c *collector) listHoursBeforeSinglePasses(m *meter) (hours []int32) {
+	for _, ch := range m.channels {
+		earlier := c.previousTail.Rows.findChannel(ch)
+		if !c.dependsOnPass(ch) || earlier == nil || len(earlier.samples) == 0 {
+			continue
+		}
+		lastMinute := earlier.samples[len(earlier.samples)-1].minute
+		firstStart, secondStart, exists := c.zone.findNextRepetition(lastMinute)
+		if !exists || int64(firstStart-lastMinute)*60 > maxSegmentSeconds || ch.countSamplesBefore(int64(firstStart)*60-sameTimeSeconds) > 0 {
+			continue
+		}
+		if count := ch.countSamplesBefore(int64(secondStart)*60 - sameTimeSeconds); count < len(ch.samples) && ch.samples[count].minute >= 2*secondStart-firstStart {
+			hours = append(hours, (firstStart-1+c.zone.getOffset(firstStart))/60)
+		}
+	}
+	return hours
 }

@@ -32,7 +32,7 @@ type Tail struct {
 // ChannelHours holds ascending local clock hours since 1970 for each channel, whose normalized name is the key.
 type ChannelHours map[string][]int32
 
-// TailRows holds the rows of the last 65 minutes, and possibly one before a clock change. docs/spec/storage.md has its encoding.
+// TailRows holds the rows of the last 65 minutes, and possibly up to two around a clock change. docs/spec/storage.md has its encoding.
 type TailRows struct {
 	channels     []channel
 	lastSecond   int64
@@ -109,6 +109,7 @@ func (c *collector) joinTail(m *meter) TailRows {
 	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])
+			earlier.removeDistantFirstRow(rows.start, previous.lastSecond) // findRowBeforeClockChange may return two.
 			earlier.removeDistantFirstRow(rows.start, previous.lastSecond)
 			if c.TimeZone != nil && slices.ContainsFunc(earlier.samples, func(s sample) bool { return int32(s.offsetMinutes) != c.zone.getOffset(s.minute) }) {
 				continue // They were read in another zone.
@@ -121,22 +122,51 @@ func (c *collector) joinTail(m *meter) TailRows {
 		}
 	}
 	for _, ch := range m.channels {
+		ch.rowBeforeOutage = c.findRowBeforeOutage(ch)
 		count := ch.countSamplesBefore(rows.end - maxSegmentSeconds)
-		samples := slices.Concat(c.findRowBeforeClockChange(ch.samples[:min(count+1, len(ch.samples))]), ch.samples[count:])
+		changeRows := c.findRowBeforeClockChange(ch.samples[:min(count+1, len(ch.samples))])
+		if changeRows == nil && ch.rowBeforeOutage != nil {
+			changeRows = []sample{*ch.rowBeforeOutage, ch.samples[0]}
+		}
+		samples := slices.CompactFunc(slices.Concat(changeRows, ch.samples[count:]), func(a, b sample) bool { return a.getSecond() == b.getSecond() })
 		next.channels = append(next.channels, channel{name: ch.name, key: ch.key, isExport: ch.isExport, samples: samples})
 	}
 	return next
 }
 
 // findRowBeforeClockChange returns the one of samples that precedes their last change of the offset, if the next row needs it. Without a
-// zone, an interval that ends at that change takes its offset from that row, which a trim may remove.
+// zone, an interval that ends at that change takes its offset from that row, which a trim may remove. After an outage, it also returns
+// the next row.
 func (c *collector) findRowBeforeClockChange(samples []sample) []sample {
 	for index := len(samples) - 1; index > 0 && c.TimeZone == nil && c.Timestamps == IntervalEnd && c.Values != Cumulative; index-- {
-		if samples[index-1].offsetMinutes != samples[index].offsetMinutes {
+		if c.hidesClockChange(&samples[index-1], &samples[index]) {
+			return samples[index-1 : index+1]
+		} else if samples[index-1].offsetMinutes != samples[index].offsetMinutes {
 			return samples[index-1 : index]
 		}
 	}
 	return nil
+}
+
+// hidesClockChange reports whether the offset has changed during an outage between the rows previous and next, and possibly just at
+// the end of the interval of next. The clock hour of that interval is then unknown.
+func (c *collector) hidesClockChange(previous, next *sample) bool {
+	return c.TimeZone == nil && c.Timestamps == IntervalEnd && c.Values != Cumulative && previous != nil && previous.offsetMinutes != next.offsetMinutes &&
+		next.getSecond()-previous.getSecond() > maxSegmentSeconds && (next.minute+int32(next.offsetMinutes))%60 == 0
+}
+
+// findRowBeforeOutage returns the row of the previous loads that precedes the first of ch, if [collector.hidesClockChange] holds for them.
+func (c *collector) findRowBeforeOutage(ch *channel) *sample {
+	earlier := c.previousTail.Rows.findChannel(ch)
+	if earlier == nil || len(ch.samples) == 0 {
+		return nil
+	}
+	first := &ch.samples[0]
+	count := earlier.countSamplesBefore(first.getSecond())
+	if count == 0 || count < len(earlier.samples) && earlier.samples[count].getSecond() != first.getSecond() || !c.hidesClockChange(&earlier.samples[count-1], first) {
+		return nil
+	}
+	return &earlier.samples[count-1]
 }
 
 // removeDistantFirstRow removes the result of findRowBeforeClockChange from the last rows ch, unless it directly precedes the others,
@@ -362,6 +392,15 @@ func (c *collector) findLateLines(m *meter) map[int32]uint32 {
 
 func (h *Hourly) hasValue(index int) bool {
 	return index >= 0 && index < len(h.KWh) && !math.IsNaN(float64(h.KWh[index]))
+}
+
+// removeHours takes local clock hours since 1970.
+func (h *Hourly) removeHours(hours []int32) {
+	for _, hour := range hours {
+		if index := int(hour) - h.getFirstHour(); h.hasValue(index) {
+			h.KWh[index] = float32(math.NaN())
+		}
+	}
 }
 
 // getFirstHour returns the local clock hour since 1970 of h.KWh[0].

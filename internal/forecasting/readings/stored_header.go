@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"regexp"
 	"slices"
+	"unicode"
 
 	"blindcohort/internal/platform/csvfile"
 )
@@ -48,14 +50,21 @@ func UpdateHeader(ctx context.Context, path string, options Options, previous []
 // that header below a row, as after a restart of the logger. It consumes nothing of text.
 func lacksHeader(text *csvfile.Text, stored []byte, options *Options) bool {
 	search, hasHeader := headerSearch{options: options}, false
+	titles, columns := cutLastLine(stored)
+	firstLines := bytes.SplitAfterN(text.Head, []byte("\n"), 3)                // The first may be torn.
 	_, _ = text.FindHeader(func(row []string, line int, separator rune) bool { // it accepts no row
+		previousScore := search.bestScore
 		hasHeader = hasHeader || search.isHeader(row, line, separator)
+		// Names without a time column are a message if they follow a row, or have another separator than the columns.
+		if len(stored) > 0 && search.bestScore == line && previousScore < line && (!bytes.ContainsRune(columns, separator) ||
+			slices.ContainsFunc(firstLines[:min(line, len(firstLines))-1], func(earlier []byte) bool { return HasTimestamp(columns, earlier, options) })) {
+			search.bestScore = previousScore
+		}
 		return false
 	})
 	if !hasHeader {
 		return search.bestScore == 0
 	}
-	titles, columns := cutLastLine(stored)
 	index := bytes.Index(text.Head, slices.Concat([]byte("\n"), columns))
 	if len(stored) == 0 || index < 0 {
 		return false
@@ -71,6 +80,23 @@ func lacksHeader(text *csvfile.Text, stored []byte, options *Options) bool {
 		return count
 	}
 	return countRows(titles) == 0 && countRows(text.Head[:index+1]) > 0 // A title may look like a row too.
+}
+
+// firstTokenPattern matches the first word or number of a line, and the character after it.
+var firstTokenPattern = regexp.MustCompile(`^[\pL\d]*.`)
+
+// isFirstLineTorn reports whether a truncation has cut off the start of head, as it does to a buffered logger. Its first token, with any
+// digits, then starts no other line, but occurs inside one. The rest of a day, a channel or a meter's ID would pass for another.
+func isFirstLineTorn(head []byte) bool {
+	masked := bytes.Map(func(r rune) rune {
+		if unicode.IsDigit(r) {
+			return '0'
+		}
+		return r
+	}, head)
+	token := firstTokenPattern.Find(masked)
+	_, others, _ := bytes.Cut(masked, []byte("\n"))
+	return bytes.Contains(others, token) && !bytes.Contains(masked, slices.Concat([]byte("\n"), token))
 }
 
 // cutLastLine keeps the line feeds of lines.

@@ -124,6 +124,10 @@ func (t *tableReader) visitRow(row []string, err error) error {
 		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break or the file stops changing")
 		return nil
 	}
+	if c.isFirstLineTorn && line == 1 {
+		c.addWarning(WarningUnreadableRow, 1, "the row is skipped: a truncation of the file has cut off its start")
+		return nil
+	}
 	if c.rowCount++; err == nil && c.isGrowing {
 		err = t.addGrowingRow(row)
 	} else if err == nil {

@@ -61,6 +61,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 	}
 	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.
 	mayBeEnd := c.Timestamps == IntervalEnd || c.Values == Cumulative
+	samples = c.removeResentRows(samples)
 	repeated := repeatedHour{occurrenceCounts: map[int64]int{}}
 	converted := samples[:0]
 	var skippedErr error

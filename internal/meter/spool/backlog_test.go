@@ -125,7 +125,9 @@ func TestReplacementStoresTheBacklog(t *testing.T) {
 				synctest.Wait()
 			}
 			s.cancel()
-			<-s.result
+			if err := <-s.result; !errors.Is(err, context.Canceled) {
+				t.Errorf("the error is %v, expected the cancellation", err)
+			}
 			requireNoError(t, s.source.Close())
 			synctest.Wait()
 			s.Input = strings.NewReader(row2)

@@ -3,6 +3,7 @@ package worker
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,35 @@ func TestFileWithoutAHeaderContinuesUnderTheLastOne(t *testing.T) {
 			t.Errorf("the warnings are %q, expected one for line 1 only if that is torn", warnings)
 		}
 	}
+}
+
+func TestTornFirstLineCostsOnlyItsOwnHour(t *testing.T) {
+	t.Parallel()
+	for header, layout := range map[string]string{
+		readingsHeader: "02.01.2006 15:04", "channel,timestamp,kwh\n": "import," + wallClockLayout, "meter_id,timestamp,kwh\n": "home," + wallClockLayout,
+	} {
+		var rows []string
+		for _, r := range listReadings(time.Date(2022, time.May, 1, 0, 0, 0, 0, time.UTC), time.Date(2022, time.May, 27, 0, 0, 0, 0, time.UTC), time.Hour) {
+			rows = append(rows, r.Start.Format(layout)+",1\n")
+		}
+		for _, tornSize := range []int{0, 1, 3, 9} {
+			f := newHomeFixture(t)
+			f.selectZone("UTC")
+			f.replaceRows(header, rows[:590])
+			f.replaceRows(rows[590][tornSize:], rows[591:])
+			f.expectHours(len(rows) - min(tornSize, 1))
+		}
+	}
+}
+
+func TestMessageBetweenRowsIsNoHeader(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listRows(3, 15*time.Minute, formatQuarterHour)
+	f.replaceRows(readingsHeader, rows[:96])
+	f.replaceRows("", slices.Insert(slices.Clone(rows[96:144]), 8, "connection lost, retrying\n"))
+	f.replaceRows("connection lost; retrying\n", rows[144:192])
+	f.replaceRows("", rows[192:])
+	f.expectHours(72)
 }
 
 func TestRowsAboveARepeatedHeaderAreNoTitles(t *testing.T) {

@@ -3,6 +3,7 @@ package worker
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,16 +123,97 @@ func TestTrimmedFileOfEndsWithoutTheSecondPassHasNoWrongHour(t *testing.T) {
 	})
 	rows = slices.Delete(rows, 6, 7)
 	f.replaceRows(readingsHeader, rows)
+	f.expectHours(10) // The row may also be that of the second pass.
 	f.replaceRows(readingsHeader, rows[5:])
-	f.expectHours(12, 5)
+	f.expectHours(11)
 }
 
-func TestKnownIssueRotationAfterTheOnlyPassKeepsAWrongHour(t *testing.T) {
+func TestRotationAroundTheOnlyPassLeavesNoWrongHour(t *testing.T) {
 	t.Parallel()
-	f, rows := newHomeFixture(t), slices.Delete(listBerlinRegisterRows(t, 15*time.Minute), 20, 24)
-	f.Readings.Values = readings.Cumulative
-	f.selectZone("Europe/Berlin")
-	f.replaceRows(readingsHeader, rows[:24])
-	f.replaceRows(readingsHeader, rows[24:])
-	f.expectHours(10, 2)
+	ends := listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, time.Hour, computeLargeFirstPass)
+	for _, c := range []struct {
+		options readings.Options
+		rows    []string
+	}{
+		{readings.Options{Values: readings.Cumulative}, slices.Delete(listBerlinRegisterRows(t, 15*time.Minute), 20, 24)[12:32]},
+		{readings.Options{Timestamps: readings.IntervalEnd}, slices.Delete(ends, 5, 6)},
+	} {
+		for splitIndex := 2; splitIndex <= len(c.rows); splitIndex++ {
+			f := newHomeFixture(t)
+			f.Readings = c.options
+			f.selectZone("Europe/Berlin")
+			f.replaceRows(readingsHeader, c.rows[:splitIndex])
+			f.restartWorker()
+			f.replaceRows(readingsHeader, c.rows[splitIndex:])
+			f.expectNoWrongHour(fmt.Sprint("a rotation at row ", splitIndex))
+		}
+	}
+}
+
+// computeLargeFirstPass gives 3 kWh to the row that ends at the change.
+func computeLargeFirstPass(hours float64) float64 {
+	if hours == 0 {
+		return 3
+	}
+	return 1
+}
+
+// expectNoWrongHour requires some hours, and 1 kWh in all but the repeated one.
+func (f *homeFixture) expectNoWrongHour(description string) {
+	f.t.Helper()
+	hours := f.loadSeries(f.Readings).hours
+	if len(hours) < 2 || slices.ContainsFunc(hours, func(s storedHour) bool { return s.kWh != 1 && s.hour%readings.HoursPerDay != 2 }) {
+		f.t.Errorf("after %s, the hours are %v, expected 1 kWh each", description, hours)
+	}
+}
+
+func TestEndAfterAnOutageAtAClockChangeGivesNoWrongHourWithoutAZone(t *testing.T) {
+	t.Parallel()
+	rows := slices.Delete(listClockChangeRows(t, "Europe/Berlin", time.October, time.RFC3339, time.Hour, computeLargeFirstPass), 5, 6)
+	for name, spans := range map[string][][2]int{
+		"no rotation": {{0, 12}}, "a rotation": {{0, 5}, {5, 8}, {5, 10}, {5, 12}}, "a trim": {{0, 10}, {5, 11}, {5, 12}, {6, 12}},
+	} {
+		f := newHomeFixture(t)
+		f.Readings.Timestamps = readings.IntervalEnd
+		for _, span := range spans {
+			f.restartWorker()
+			f.replaceRows(readingsHeader, rows[span[0]:span[1]])
+		}
+		f.expectNoWrongHour(name)
+		f.expectHours(11)
+	}
+}
+
+func TestKnownIssueFirstRowThatEndsAtAClockChangeKeepsItsOffset(t *testing.T) {
+	t.Parallel()
+	f := newHomeFixture(t)
+	f.Readings.Timestamps = readings.IntervalEnd
+	f.restartWorker()
+	f.replaceRows(readingsHeader, listClockChangeRows(t, "Europe/Berlin", time.October, time.RFC3339, time.Hour, computeLargeFirstPass)[6:])
+	f.expectHours(7, 3)
+}
+
+func TestResentRowsAroundTheRepeatedHourChangeNoHour(t *testing.T) {
+	t.Parallel()
+	for _, options := range []readings.Options{{}, {Timestamps: readings.IntervalEnd}, {Values: readings.Cumulative}} {
+		for _, step := range []time.Duration{15 * time.Minute, time.Hour} {
+			f, rowsPerHour := newHomeFixture(t), int(time.Hour/step)
+			f.Readings = options
+			f.selectZone("Europe/Berlin")
+			loadHours := func(rows []string) []float32 {
+				loaded, err := readings.ReadWindow(t.Context(), strings.NewReader(readingsHeader+strings.Join(rows, "")), f.Readings, f.now, readings.Tail{})
+				requireNoError(t, err)
+				return loaded.Hourly.KWh
+			}
+			rows := listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, step, func(hours float64) float64 { return (hours + 7) * (hours + 7) / 50 })
+			expected := fmt.Sprint(loadHours(rows))
+			for endIndex := 4 * rowsPerHour; endIndex < 9*rowsPerHour; endIndex++ {
+				for count := 1; count <= 3*rowsPerHour; count++ {
+					if actual := fmt.Sprint(loadHours(slices.Concat(rows[:endIndex], rows[endIndex-count:]))); actual != expected {
+						t.Fatalf("with %+v and %d rows resent before %q, the hours are %s, expected %s", options, count, rows[endIndex], actual, expected)
+					}
+				}
+			}
+		}
+	}
 }
