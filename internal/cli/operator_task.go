@@ -41,11 +41,12 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 	trainsFurther := command.Flags().Bool("train-further", false, "if the training steps are complete, start again at step 1 from the same weights, which spends privacy budget")
 	discardsCentroids := command.Flags().Bool("discard-centroids", false, "permit another signature_count, which keeps the weights and forms the groups again")
 	forceKeyring := command.Flags().Bool("force-keyring", false, "apply the task's revocations of certificates and receipt keys even if the coordinator refuses the task or does not answer")
+	allowsNoWeather := command.Flags().Bool("allow-no-weather", false, "restore a backup without weather although its groups differ in their response to cold")
 	command.MarkFlagsMutuallyExclusive("restore", "discard-models")
 	command.MarkFlagsMutuallyExclusive("restore", "initial-weights", "initial-models")
 	command.PreRun = func(_ *cobra.Command, arguments []string) {
 		connection.taskPath = arguments[0]
-		if *backupPath != "" { // a replica that falls silent holds an attempt for as long as a slow upload would take
+		if *backupPath != "" { // the upload takes minutes on a slow link
 			connection.defaultTimeout = 10 * time.Minute
 		}
 	}
@@ -60,7 +61,9 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels, TrainsFurther: *trainsFurther, DiscardsCentroids: *discardsCentroids}
 		switch {
 		case *backupPath != "":
-			change.Backup, err = operator.LoadBackup(*backupPath)
+			if change.Backup, err = operator.LoadBackup(*backupPath); err == nil && !*allowsNoWeather {
+				err = client.CheckRestoredWeather(ctx, change.Backup)
+			}
 		case command.Flags().Changed("initial-models"):
 			err = operator.LoadInitialModels(change, *modelsPath)
 		case command.Flags().Changed("initial-weights"):
@@ -90,8 +93,8 @@ func newBackupCommand(connection *operatorConnection) *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the models and the optimizer's state",
-		Long: `Save the models and the optimizer's state: everything that training has paid privacy budget for.
-FILE may be an older backup from which the models descend. Restore it with "operator task --restore".`,
+		Long: `Save the models and the optimizer's state: everything that training has paid privacy budget for, and
+the weather. FILE may be an older backup from which the models descend. Restore it with "operator task --restore".`,
 		Args: cobra.ExactArgs(1),
 		RunE: connection.withClient(func(ctx context.Context, client *operator.Client, command *cobra.Command, arguments []string) error {
 			backup, err := client.GetBackup(ctx)

@@ -31,6 +31,9 @@ const (
 // weighted so that different kinds of home are at least 0.3 apart.
 type Signature [models.SignatureCount]float32
 
+// ColdResponseIndex is the index of the only value of a [Signature] that depends on the weather. It is 0 without any.
+const ColdResponseIndex = shapeCount
+
 // signatureSums holds sums over the days that count.
 type signatureSums struct {
 	shape                                                    kernel.Row

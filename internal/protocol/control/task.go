@@ -68,6 +68,8 @@ type Backup struct {
 	UntrainedStepCount int
 	// HasSleepingSamples means that the meters may follow a sampled task, so they take an hour to learn of the next one.
 	HasSleepingSamples bool
+	// PublicData is the published weather. The signatures depend on it, and so do the groups.
+	PublicData []byte
 }
 
 // Code implements [wire.Message]. The encoding ends with a digest of the content. It has the lowest format version
@@ -85,7 +87,10 @@ func (b *Backup) Code(c *wire.Codec) {
 	if version >= 4 {
 		parts = append(parts, wire.Func(func(c *wire.Codec) {
 			c.Int(&b.UntrainedStepCount)
-			c.Bool(&b.HasSleepingSamples)
+			hasPublicData := len(b.PublicData) > 0
+			if codeFlags(c, &b.HasSleepingSamples, &hasPublicData); hasPublicData {
+				c.Bytes(&b.PublicData)
+			}
 		}))
 	}
 	for _, part := range parts {
@@ -100,7 +105,7 @@ func (b *Backup) Code(c *wire.Codec) {
 }
 
 func (b *Backup) getFormatVersion() uint8 {
-	if b.UntrainedStepCount > 0 || b.HasSleepingSamples {
+	if b.UntrainedStepCount > 0 || b.HasSleepingSamples || len(b.PublicData) > 0 {
 		return 4
 	}
 	if len(b.Measurements) > 0 {

@@ -18,6 +18,7 @@ func (s *State) newBackup() *control.Backup {
 	return &control.Backup{
 		Version: s.bundle.Version, Optimizer: *s.optimizer, Ancestors: s.ancestors, Measurements: s.measurement.records,
 		UntrainedStepCount: max(int(s.bundle.Step)-1-s.optimizer.CountTrainedSteps(), 0), HasSleepingSamples: s.hasSleepingSamples(),
+		PublicData: s.bundle.PublicData,
 	}
 }
 

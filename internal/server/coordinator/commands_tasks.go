@@ -58,6 +58,9 @@ func (q *queueTask) Apply(s *State, _ []byte) error {
 		}
 		s.pauseAfterCompleteTraining(&change)
 	}
+	if q.Backup != nil {
+		s.restoreWeather(q.Backup.PublicData)
+	}
 	s.pending.task = &change
 	s.pending.revision++
 	return nil

@@ -14,12 +14,28 @@ import (
 type mergeWeather struct{ queueWeather }
 
 func (m *mergeWeather) Apply(s *State, _ []byte) error {
-	newest := s.bundle.PublicData
+	return s.queueMergedWeather(s.getNewestWeather(), m.Series)
+}
+
+// getNewestWeather returns the queued weather, or else the published one.
+func (s *State) getNewestWeather() []byte {
 	if s.pending.hasWeather {
-		newest = s.pending.weather
+		return s.pending.weather
 	}
-	stored, storedErr := daily.Decode(newest)
-	added, addedErr := daily.Decode(m.Series)
+	return s.bundle.PublicData
+}
+
+// restoreWeather queues the days of a backup's weather that the cluster lacks. The backup's are kept if the cluster's are too old to merge.
+func (s *State) restoreWeather(series []byte) {
+	if len(series) > 0 && s.queueMergedWeather(series, s.getNewestWeather()) != nil {
+		_ = s.queueMergedWeather(s.getNewestWeather(), series) // a series that fits in neither order leaves the cluster's unchanged
+	}
+}
+
+// queueMergedWeather queues the days of both series, of which newer prevails.
+func (s *State) queueMergedWeather(older, newer []byte) error {
+	stored, storedErr := daily.Decode(older)
+	added, addedErr := daily.Decode(newer)
 	if err := errors.Join(storedErr, addedErr); err != nil {
 		return protocol.Errorf(protocol.Malformed, "%v", err)
 	}
