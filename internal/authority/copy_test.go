@@ -122,7 +122,7 @@ func TestRecoveryAdmitsTheCopysEnrollmentsUnlessTheyHaveOutgrownThePolicy(t *tes
 		if count := mustSucceed(older.CountRefusingMeters(task)); count != expectedRefusingCount || (task.CheckEnrollment(&credentials[0]) != nil) != (count > 0) {
 			t.Errorf("with %d further meters, %d refuse the task, expected %d", addedCount, count, expectedRefusingCount)
 		}
-		if hasNewSeed := task.Policy.Seed != published.Policy.Seed; hasNewSeed != (addedCount == 200) {
+		if hasNewSeed := task.Policy.Seed != published.Policy.Seed; hasNewSeed != (expectedRefusingCount == 0) {
 			t.Errorf("with %d further meters, hasNewSeed is %v", addedCount, hasNewSeed)
 		}
 	}
@@ -167,4 +167,38 @@ func TestRecoveryMergesTwoRevocationsOfTheSameSecond(t *testing.T) {
 		recovered := mustSucceed(older.GetCurrentTask())
 		releasedtest.Check(t, errors.Join(protocol.CheckTaskPublication(published, recovered), own.CheckSuccessor(&recovered.Keyring)))
 	})
+}
+
+// Whoever knows a seed can choose keys that it draws for every committee.
+func TestRecoveryReplacesASeedThatMayPrecedeTheCopysKeys(t *testing.T) {
+	enroll := func(older *Registry) { mustSucceed(older.Enroll(newRequests(10, 1))) }
+	for name, test := range map[string]struct {
+		useCopy    func(*Registry)
+		hasNewSeed bool
+	}{
+		"nothing":                  {func(*Registry) {}, false},
+		"a lease":                  {func(older *Registry) { releasedtest.Check(t, older.ChangeLease(LeaseChange{})) }, false},
+		"an enrollment":            {enroll, true},
+		"an enrollment and a task": {func(older *Registry) { enroll(older); startTask(older) }, true},
+	} {
+		original, older := newRegistryWithCopy(t)
+		startTask(original)
+		published := startTask(original)
+		test.useCopy(older)
+		mustSucceed(older.RecoverTask(published, false))
+		task := mustSucceed(older.GetCurrentTask())
+		releasedtest.Check(t, protocol.CheckTaskPublication(published, task))
+		if hasNewSeed := task.Policy.Seed != published.Policy.Seed; hasNewSeed != test.hasNewSeed {
+			t.Errorf("after %s of the copy, hasNewSeed is %v", name, hasNewSeed)
+		}
+	}
+}
+
+// This test passes only while its limit shows.
+func TestKnownIssueCopyEnrollsKeysAfterTheirSeed(t *testing.T) {
+	original, older := newRegistryWithCopy(t)
+	published := startTask(original)
+	if credential := mustSucceed(older.Enroll(newRequests(10, 1)))[0]; !published.Policy.IsEligible(&credential) {
+		t.Error("the copy's credential is not eligible under the task that preceded it")
+	}
 }

@@ -47,14 +47,29 @@ func (s *taskState) selectMinRevocationSequence(enrollments enrollmentList, firs
 	return s.revocations.Sequence
 }
 
-// excludesProtectedMeters reports whether enrollments that had outgrown a copy's policy demand a higher list number than that of
-// the recovered one, which they have not outgrown. countedCount is the number of enrollments that the recovered task has counted.
-func (s *taskState) excludesProtectedMeters(enrollments enrollmentList, countedCount int) bool {
-	isExcluded := func(e Enrollment) bool {
-		return !s.precedesEnrollment(e.firstSequence) && e.minRevocationSequence > s.revocations.Sequence
+// needsLaterSeed reports whether the policy of signed must become a new task's for the directory's enrollments: because they demand a
+// higher list number, or because it draws keys that may be later than its seed. That is false for a fleet that has outgrown the policy,
+// which needs another. own is the directory's policy before the recovery, or nil.
+func (s *taskState) needsLaterSeed(enrollments enrollmentList, own *policy.Policy, signed *policy.Task) bool {
+	lastEarlierSequence := findLastEarlierSequence(own, signed)
+	var isExcluded, isRefusing, hasLaterKeys bool
+	for _, e := range enrollments {
+		precedes, demandsList := s.precedesEnrollment(e.firstSequence), e.minRevocationSequence > s.revocations.Sequence
+		isExcluded, isRefusing = isExcluded || !precedes && demandsList, isRefusing || precedes || demandsList
+		hasLaterKeys = hasLaterKeys || s.policy.Seed == signed.Policy.Seed && lastEarlierSequence < e.firstSequence && e.firstSequence <= s.policy.Sequence
 	}
-	return slices.ContainsFunc(enrollments, isExcluded) && len(enrollments) <= 2*countedCount &&
-		s.checkPopulation(s.countPopulation(enrollments, s.pilotMeters), enrollments) == nil
+	hasDoubled := len(enrollments) > 2*signed.Chain.MergeSummaries(signed.Policy.BudgetEpoch).EnrolledCount
+	return (isExcluded || hasLaterKeys) && (!isRefusing || !hasDoubled) && s.checkPopulation(s.countPopulation(enrollments, s.pilotMeters), enrollments) == nil
+}
+
+// findLastEarlierSequence returns the number of own if the seed of signed is known to be no earlier than its seed, and otherwise 0.
+// An ancestor with the signing time of own, in nanoseconds, is the task that started it. A task without a chain cannot show a fork.
+func findLastEarlierSequence(own *policy.Policy, signed *policy.Task) uint32 {
+	if own != nil && (own.Seed == signed.Policy.Seed || !signed.HasChain() || own.SigningUnixNano <= signed.Chain.OmittedUnixNano ||
+		slices.ContainsFunc(signed.Chain.Ancestors, func(ancestor policy.Ancestor) bool { return ancestor.SigningUnixNano == own.SigningUnixNano })) {
+		return own.Sequence
+	}
+	return 0
 }
 
 // recordFleet raises the list number to that of all enrollments, and states their counts in the chain.

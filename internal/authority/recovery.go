@@ -65,7 +65,7 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 }
 
 // renumberPolicy makes the policy of state a new task's, unless it can already replace own, which may be nil, and
-// that of signed, no retired receipt key covers it, and it excludes no meter needlessly. The policy must protect the meters that then accept it.
+// that of signed, no retired receipt key covers it, and [taskState.needsLaterSeed] is false. The policy must protect the meters that then accept it.
 func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, own *policy.Policy, signed *policy.Task) error {
 	recovered, minSequence := &signed.Policy, keyring.GetLastRetiredSequence()+1
 	for _, predecessor := range []*policy.Policy{own, recovered} {
@@ -77,7 +77,7 @@ func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, o
 	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
 		return err
 	}
-	if state.excludesProtectedMeters(enrollments, signed.Chain.MergeSummaries(recovered.BudgetEpoch).EnrolledCount) {
+	if state.needsLaterSeed(enrollments, own, signed) {
 		minSequence = max(minSequence, state.policy.Sequence+1) // its seed must be later than their keys
 	}
 	admitted := enrollments

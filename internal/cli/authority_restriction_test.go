@@ -71,7 +71,11 @@ func TestRecoveryDiscardsARestrictionOnlyWithTheFlag(t *testing.T) {
 			s.requireNoError(errors.Join(os.RemoveAll("authority"), os.Rename("lost", "authority")))
 			s.expectSuccess("authority revoke 3")
 			s.expectRefusal("authority recover refused.bin", "--discard-restrictions")
-			s.expectSuccess("authority recover refused.bin --discard-restrictions", "Task 3: epsilon 4")
+			expected := "Task 3: epsilon 4"
+			if strings.HasPrefix(command, "task") { // the directory's last policy is no ancestor, so any of its keys may be later than the seed
+				expected = "Task 4: epsilon 4"
+			}
+			s.expectSuccess("authority recover refused.bin --discard-restrictions", expected)
 			s.requireNoError(protocol.CheckTaskPublication(published, s.loadTask()))
 		})
 	}
