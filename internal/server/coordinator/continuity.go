@@ -51,9 +51,10 @@ func checkContinuity(coordinator *control.GroupStatus, version protocol.RoundID)
 			}
 		}
 	}
-	isUnpolled := func(member control.MemberStatus) bool { return member.Error == errNotPolled.Error() }
 	return observerCount >= quorum, observerCount >= quorum || answerCount >= quorum && !slices.ContainsFunc(coordinator.Replicas, isUnpolled)
 }
+
+func isUnpolled(member control.MemberStatus) bool { return member.Error == errNotPolled.Error() }
 
 // observeCoordinator returns the observations that the choice of a version needs.
 func (d *driver) observeCoordinator(state *State) *observations {

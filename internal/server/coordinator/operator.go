@@ -17,6 +17,9 @@ import (
 	"blindcohort/internal/server/machine"
 )
 
+// restoreCommitTimeout is how long a replica keeps an operator from trying the next one while it commits a backup.
+const restoreCommitTimeout = 3 * time.Minute
+
 func (s *Service) registerOperatorRoutes(routers httpapi.Routers) {
 	routers.Peer(control.RouteStatus, s.serveStatus)
 	for route, serve := range map[protocol.Route]func(context.Context, *httpapi.Call, *State) error{
@@ -190,11 +193,16 @@ func (s *Service) serveSchedule(ctx context.Context, call *httpapi.Call, _ *Stat
 }
 
 func (s *Service) serveTask(ctx context.Context, call *httpapi.Call, state *State) error {
+	call.SignalReads(protocol.SignalInterval)
 	command, err := readTaskChange(ctx, call, state)
 	if err != nil {
 		return err
+	} else if command.Backup == nil {
+		return s.proposeRequest(ctx, call, command)
 	}
-	return s.proposeRequest(ctx, call, command)
+	ctx, cancel := context.WithTimeout(ctx, restoreCommitTimeout)
+	defer cancel()
+	return call.SignalDuring(protocol.SignalInterval, func() error { return s.proposeRequest(ctx, call, command) })
 }
 
 func readShardMembers(ctx context.Context, call *httpapi.Call) (*setMembers, error) {
