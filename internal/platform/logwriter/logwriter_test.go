@@ -42,7 +42,7 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lineSize, droppedCount = 1024, 7
 		startTime := time.Now()
-		output := &delayedOutput{readyTime: startTime.Add(flushTimeout / 2)}
+		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
 		writer := New(output, logWriteTimeout, slog.New(slog.NewJSONHandler(output, nil)))
 		var lines []string
 		for index := range 1 + droppedCount + maxQueuedLogSize/lineSize {
@@ -52,6 +52,7 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed != logWriteTimeout {
 			t.Errorf("the writes took %v, expected %v", elapsed, logWriteTimeout)
 		}
+		time.Sleep(time.Hour - flushTimeout/2)
 		writer.Flush()
 		if len(output.lines) < 2 || output.lines[0] != lines[0] || !slices.Equal(output.lines[2:], lines[1+droppedCount:]) {
 			t.Fatalf("the output has %d lines, expected the first, a warning and the last %d in order", len(output.lines), maxQueuedLogSize/lineSize)
@@ -65,12 +66,13 @@ func TestLogWriterKeepsTheNewestLinesForABlockedOutput(t *testing.T) {
 func TestLogWriterWithoutTimeoutNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		output := &delayedOutput{readyTime: startTime.Add(flushTimeout / 2)}
+		output := &delayedOutput{readyTime: startTime.Add(time.Hour)}
 		writer := New(output, 0, nil)
 		_, _ = fmt.Fprint(writer, "line") // never fails
 		if elapsed := time.Since(startTime); elapsed != 0 {
 			t.Errorf("the write took %v, expected no time", elapsed)
 		}
+		time.Sleep(time.Hour - flushTimeout/2)
 		if writer.Flush(); !slices.Equal(output.lines, []string{"line"}) {
 			t.Errorf("the output is %q, expected the line", output.lines)
 		}

@@ -10,8 +10,8 @@ import (
 	"blindcohort/internal/tests/clustertest"
 )
 
+// It is not parallel, because other tests in the process can starve its servers for longer than the default timeout of `status`.
 func TestPendingReplacementOfADeadReplicaCausesNoOutage(t *testing.T) {
-	t.Parallel()
 	s := newOperatorShell(t, clustertest.Options{})
 	for groupIndex, group := range s.Layout.Groups[:2] {
 		dead := group[0]
@@ -31,6 +31,5 @@ func TestPendingReplacementOfADeadReplicaCausesNoOutage(t *testing.T) {
 			return nil
 		}))
 	}
-	// Parallel tests can starve this process for longer than the default timeout.
-	s.expectSuccess("status --timeout 1m", "replica 4 is replacing replica 1")
+	s.expectSuccess("status", "replica 4 is replacing replica 1")
 }
