@@ -303,6 +303,23 @@ func TestOnlyAMeasurementThatTrainingWouldEndIsInterrupted(t *testing.T) {
 	}
 }
 
+func TestRestoreOfAnUnfinishedMeasurementPausesTraining(t *testing.T) {
+	t.Parallel()
+	for roundCount, expectedCount := range map[int]int{1: control.Unlimited, 2: 0} {
+		original, rebuilt := newMeasurableFixture(t), newMeasurableFixture(t)
+		requireNoError(original.startMeasurementAt(time.Now(), roundCount))
+		requireNoError(rebuilt.AllowRounds(t.Context(), control.Unlimited))
+		rebuilt.publishChanges(control.TaskChange{Task: rebuilt.signProfileTask(3), Backup: original.runMeasurementRound()})
+		if actual := rebuilt.getStatus().RemainingRoundCount; actual != expectedCount {
+			t.Errorf("after 1 of %d measurement rounds, the restore leaves the allowance %d, expected %d", roundCount, actual, expectedCount)
+		}
+		requireNoError(rebuilt.AllowRounds(t.Context(), 1))
+		if rebuilt.publishChanges(control.TaskChange{Task: rebuilt.signProfileTask(4)}); rebuilt.getStatus().RemainingRoundCount != 1 {
+			t.Errorf("after 1 of %d measurement rounds, a later task has undone the resume", roundCount)
+		}
+	}
+}
+
 func TestRestoreAddsLostMeasurementsAndRemovesNone(t *testing.T) {
 	t.Parallel()
 	f := newMeasurableFixture(t)
