@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"blindcohort/internal/crypto/lattice"
 	"blindcohort/internal/protocol"
 )
 
-// This file detects a long absence of many meters, of which few may lack an upload. The key holders are a random sample of the roster, and poll the
-// coordinator throughout the uploads. Only a recent request shows that one is present, so no deferral, restart or proxy can hide an absence.
+// This file detects a long absence of many meters, of which few may lack an upload. The key holders are a random sample of the eligible meters, and poll the
+// coordinator throughout the uploads. Only a recent request shows that one is present, so no deferral, restart or proxy can hide its absence.
+// The other meters show only at the shards; see [countUnconnectedMeters].
 // journal/bugs/absence-without-socket-evidence.md has the options and the measurements.
 
 const (
@@ -17,8 +19,9 @@ const (
 	memberPollInterval = protocol.SilenceTimeout / 2
 	// longAbsenceFraction of the roster has a quiet period of 100 s if it lacks uploads. It also separates the sample of an absent quarter from that of dropouts.
 	longAbsenceFraction = 0.13
-	// maxAbsenceTime covers an absence of 100 s, and the retries after it.
-	maxAbsenceTime = 100*time.Second + protocol.MaxRetryGap
+	// maxAbsenceTime covers an absence of maxAbsenceLength, and the retries after it.
+	maxAbsenceLength = 100 * time.Second
+	maxAbsenceTime   = maxAbsenceLength + protocol.MaxRetryGap
 )
 
 // memberSample holds the counts of key holders in the uploads.
@@ -26,9 +29,12 @@ type memberSample struct {
 	// uploadedCount have an upload and were active when the uploads opened, or later. absentCount of them have no recent request.
 	uploadedCount, absentCount int
 	missingCount               int // of those without an upload
+	// unconnectedCount is the result of [countUnconnectedMeters], which replaces a lower estimate from the sample.
+	unconnectedCount int
 }
 
 func (r *roundState) countMemberSample(observed *observations) (sample memberSample) {
+	sample.unconnectedCount = countUnconnectedMeters(&observed.shards, r.committee.RosterSize)
 	for index := range r.committee.Tickets {
 		meterID := r.committee.Tickets[index].Vote.Credential.MeterID
 		isOwnVote := func(vote protocol.Vote) bool { return vote.Credential.MeterID == meterID }
@@ -43,10 +49,21 @@ func (r *roundState) countMemberSample(observed *observations) (sample memberSam
 	return sample
 }
 
+// countUnconnectedMeters returns how many ineligible meters with an upload may be absent, because no replica has their polls for the result. Key holders,
+// deferred meters and those that run one round send none either, so that counts only after a shard's restart, or while other meters are unreachable.
+func countUnconnectedMeters(shards *shardTotals, rosterSize int) int {
+	pending := &shards.pending
+	if !pending.hasRestartedShard && float64(pending.unreachableCount) <= maxIgnoredFraction*float64(rosterSize) {
+		return 0
+	}
+	return max(min(pending.ineligibleCount, shards.receiptCount-lattice.CommitteeSize-pending.finishedCount+pending.unreachableCount), 0)
+}
+
 // computeAbsenceHold returns for how long an absence of key holders holds the uploads. They can return before the charged meters have redialed,
 // so that is the time for which it has stopped the uploads, up to [protocol.MaxRetryGap]. A loss of key holders alone holds nothing.
 func (p *planner) computeAbsenceHold(sample memberSample, missingCount, rosterSize int) time.Duration {
 	age, absentCount := p.clock.PhaseAge, (rosterSize-missingCount)*sample.absentCount/max(sample.uploadedCount, 1)
+	absentCount = max(absentCount, sample.unconnectedCount)
 	if absentCount == 0 || float64(missingCount+absentCount) <= longAbsenceFraction*float64(rosterSize) ||
 		float64(missingCount-sample.missingCount) <= maxIgnoredFraction*float64(rosterSize) {
 		p.uploads.presenceAge = age
@@ -60,6 +77,9 @@ func (p *planner) computeAbsenceHold(sample memberSample, missingCount, rosterSi
 func (s memberSample) describeAbsence(holdTime time.Duration) string {
 	if holdTime < memberPollInterval {
 		return ""
+	}
+	if s.unconnectedCount > 0 {
+		return fmt.Sprintf(", and for absent meters (%d with an upload do not poll)", s.unconnectedCount)
 	}
 	return fmt.Sprintf(", and for absent meters (%d of %d key holders do not poll)", s.absentCount, s.uploadedCount)
 }

@@ -21,6 +21,7 @@ type evidenceCollector struct {
 	hasSeenOpening bool
 
 	mutex         sync.Mutex
+	openingTime   time.Time                    // of the first poll, with hasSeenOpening
 	shards        []map[string]*evidenceSource // by peer address
 	counts        pendingCounts
 	nextCountTime time.Time
@@ -40,6 +41,9 @@ func (c *evidenceCollector) addSource(shardIndex int, peerAddress string, now ti
 	defer c.mutex.Unlock()
 	if c.shards[shardIndex][peerAddress] != nil {
 		return nil
+	}
+	if c.hasSeenOpening && c.openingTime.IsZero() {
+		c.openingTime = now
 	}
 	c.shards[shardIndex][peerAddress] = newEvidenceSource(now, c.hasSeenOpening)
 	return c.shards[shardIndex][peerAddress]
@@ -70,6 +74,8 @@ func (c *evidenceCollector) addCounts(shards *shardTotals, state *State, now tim
 	}
 	shards.pending.add(c.counts)
 	for _, group := range shards.available {
+		// A replica has seen the start of any absence that may still last if it has run since the opening, or for maxAbsenceLength.
+		shards.pending.addFinishedMeters(group.Replicas, min(now.Sub(c.openingTime)-pollTimeout, maxAbsenceLength))
 		index, _ := control.ParseShardGroup(group.Name)
 		for _, member := range group.Replicas {
 			if source := c.shards[index][member.PeerAddress]; member.IsServing && (source == nil || !source.isCurrent(now)) {

@@ -74,21 +74,21 @@ func TestSilentMetersThatUploadLateKeepTheOthersExpected(t *testing.T) {
 }
 
 func TestUnreachableCountFollowsTheLowestFractionOfTheServingReplicas(t *testing.T) {
-	newReplica := func(isServing bool, unreachableCount, finishedCount int) monitoredReplica {
+	newReplica := func(isServing bool, unreachableCount, finishedCount int) control.MemberStatus {
 		status := control.ReplicaStatus{IsServing: isServing, UnreachableUploadCount: unreachableCount, FinishedUploadCount: finishedCount}
-		return monitoredReplica{status: control.MemberStatus{ReplicaStatus: status}}
+		return control.MemberStatus{ReplicaStatus: status}
 	}
 	for name, test := range map[string]struct {
-		replicas []monitoredReplica
+		replicas []control.MemberStatus
 		expected int
 	}{
-		"an absence":           {[]monitoredReplica{newReplica(true, 20, 100), newReplica(true, 25, 100), newReplica(true, 30, 100)}, 60},
-		"two failed links":     {[]monitoredReplica{newReplica(true, 100, 100), newReplica(true, 100, 100), newReplica(true, 0, 100)}, 0},
-		"a restarted replica":  {[]monitoredReplica{newReplica(true, 25, 100), newReplica(true, 25, 100), newReplica(true, 0, 0)}, 50},
-		"a replica that fails": {[]monitoredReplica{newReplica(true, 25, 100), newReplica(true, 25, 100), newReplica(false, 0, 100)}, 50},
-		"no finished meter":    {[]monitoredReplica{newReplica(true, 0, 0)}, 0},
+		"an absence":           {[]control.MemberStatus{newReplica(true, 20, 100), newReplica(true, 25, 100), newReplica(true, 30, 100)}, 60},
+		"two failed links":     {[]control.MemberStatus{newReplica(true, 100, 100), newReplica(true, 100, 100), newReplica(true, 0, 100)}, 0},
+		"a restarted replica":  {[]control.MemberStatus{newReplica(true, 25, 100), newReplica(true, 25, 100), newReplica(true, 0, 0)}, 50},
+		"a replica that fails": {[]control.MemberStatus{newReplica(true, 25, 100), newReplica(true, 25, 100), newReplica(false, 0, 100)}, 50},
+		"no finished meter":    {[]control.MemberStatus{newReplica(true, 0, 0)}, 0},
 	} {
-		if count := estimateUnreachableCount(test.replicas); count != test.expected {
+		if count := estimateUnreachableCount(test.replicas, 0); count != test.expected {
 			t.Errorf("%s: the count is %d, expected %d", name, count, test.expected)
 		}
 	}

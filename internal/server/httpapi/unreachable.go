@@ -21,12 +21,16 @@ type deliveryCheck struct {
 	isPending      bool // the socket had unacknowledged bytes
 }
 
-// isUnreachableAt reports whether the last response on the open connection has been unacknowledged for [protocol.SilenceTimeout].
-// A held poll is answered when its wait ends, so this detects the absence of a meter that has no work left. The caller holds the table's mutex.
+// isUnreachableAt reports whether the last response on the open connection has lacked its acknowledgment, or the next poll, for [protocol.SilenceTimeout].
+// A held poll is answered when its wait ends, so this detects the absence of a meter that has no work left, even if a proxy acknowledges for it.
+// The caller holds the table's mutex.
 func (p *Progress) isUnreachableAt(now int64) bool {
 	deadline, check := p.transferTime.Load()+int64(protocol.SilenceTimeout), &p.deliveryCheck
 	if now < deadline {
 		return false
+	}
+	if p.expectsPoll.Load() {
+		return true
 	}
 	if check.deadline != deadline || check.isPending && now >= check.time+int64(deliveryCheckInterval) {
 		*check = deliveryCheck{deadline, now, p.measureDelivery(p.socket).IsPending}

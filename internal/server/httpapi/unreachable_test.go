@@ -101,3 +101,26 @@ func TestOnlyAValidReceiptOfTheRoundCountsAndOnlyOnce(t *testing.T) {
 		f.expectCounts(t, "with every receipt verified", 1, 1)
 	})
 }
+
+// A proxy acknowledges every response, so only the next poll shows that the meter is present.
+func TestFinishedMeterIsUnreachableUntilItRepeatsItsPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFinishedMeters(t)
+		f.isPending = false
+		session := f.pollForResult(t, client.Request{Route: protocol.RouteCheckIn, Arguments: []any{testRound}})
+		time.Sleep(protocol.SilenceTimeout)
+		f.expectCounts(t, "after a request without a hold", 1, 0)
+		poll := client.Request{Route: protocol.RouteAnnouncement, Arguments: []any{testRound + 1, protocol.PhaseIdle}, Wait: protocol.MaxWait}
+		for range 2 {
+			result := make(chan error)
+			go func() { _, err := session.Try(t.Context(), poll); result <- err }()
+			time.Sleep(protocol.MaxWait - time.Second)
+			f.expectCounts(t, "during the hold", 1, 0)
+			requireNoError(t, <-result)
+			time.Sleep(protocol.SilenceTimeout - time.Millisecond)
+			f.expectCounts(t, "before the timeout", 1, 0)
+			time.Sleep(time.Millisecond)
+			f.expectCounts(t, "at the timeout", 1, 1)
+		}
+	})
+}

@@ -25,3 +25,17 @@ func TestTicketHolderIsMissingUntilItsUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadsOfIneligibleMetersAreCounted(t *testing.T) {
+	s := newState(0, identity.PublicKey{})
+	s.directive.Announcement.Round = protocol.NewRoundID(2, 1)
+	for index, credential := range []identity.Credential{{Eligible: true, FirstSequence: 2}, {Eligible: true, FirstSequence: 3}, {}, {}} {
+		credential.MeterID = identity.MeterID(index)
+		if s.addRosterEntry(protocol.RosterEntry{Credential: credential}); index < 3 {
+			s.addRecord(protocol.Record{MeterID: credential.MeterID})
+		}
+	}
+	if s.ineligibleReceiptCount != 2 {
+		t.Errorf("ineligibleReceiptCount is %d, expected 2 of the 3 uploads", s.ineligibleReceiptCount)
+	}
+}

@@ -61,6 +61,8 @@ type rosterIndex struct {
 	rosterIndexes map[identity.MeterID]int
 	receiptBitmap protocol.Bitmap // see [control.Checkpoint]
 	receiptCount  int             // of the uploads in the sum, confirmed or not
+	// ineligibleReceiptCount of those are from meters that cannot be key holders.
+	ineligibleReceiptCount int
 }
 
 func newRosterIndex() rosterIndex { return rosterIndex{rosterIndexes: map[identity.MeterID]int{}} }
@@ -220,6 +222,10 @@ func (s *State) addRecord(record protocol.Record) {
 	s.roster[index].Record = &record
 	delete(s.pendingTurns, record.MeterID)
 	s.indexRecord(index)
+	// A snapshot has its records before the parsed policy.
+	if taskPolicy := (policy.Policy{Sequence: s.getCursor().Round.GetSequence()}); !taskPolicy.IsEligible(&s.roster[index].Credential) {
+		s.ineligibleReceiptCount++
+	}
 	s.counts.addRecord(s.roster, index, s.directive.Announcement.RangeCount)
 }
 
