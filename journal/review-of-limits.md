@@ -55,8 +55,10 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | The authority's clock precedes a lost revocation | The two revocations need no order if the second covers every certificate | Revoke a name for good, and issue its successor under another. That changes `renew` and the recovery. `operator task` already warns of a clock that is an hour behind, but cannot know that the lost one was ahead | Open |
 | Two of the coordinator's clocks disagree | There are more witnesses: the times in the log, the shards' clocks, and the offset that each replica had while all three ran | Let every replica sample the others, and reject a clock that precedes the log | Open. A clock that jumps ahead at a reboot, without another machine, would remain a limit |
 | The spooler's syncs | The row's own remedy applies to the spooler, and standard input confirms no row | Sync at fixed times, also when idle. It costs flash wear, and the rows of one period in a power cut | Open. So are the other writers, since the meter's own writes could [take a fixed time](bugs/spooler-syncs-outside-the-windows.md) |
-| Outages of over four months | The mean gaps are equal, but each home knows its own | Upload the share of such homes and refuse the result, or let those homes upload zeros | Open |
+| Outages of over four months | The mean gaps are equal, but each home knows its own | Upload the share of such homes and refuse the result, or let those homes upload zeros | Fixed for [`forecast`](bugs/uncertain-demand-was-printed.md) and [`groups`](bugs/groups-printed-biased-figures.md), by a more cautious refusal that needs only the mean gaps |
 | A rotation after the only pass of the repeated hour | Each file alone is ambiguous, but the meter has read both, and stores the last rows | Apply the rule for a single pass to the joined rows, and void the stored hour | [Fixed](bugs/rotation-after-the-only-pass.md) |
+| An outdated copy enrolls chosen keys | The copy lacks the task's number, but has the time, and a policy states when it was signed | A credential that is eligible only under policies signed after its enrollment | Open. It needs a format of the credential |
+| A first row that ends at a clock change | The cases need not be separated, because a missing hour is wrong in neither | Omit a first row without a predecessor. That costs one hour per meter, or nearly none if it applies only at the transitions of the time zone database | Open |
 
 ### Further limits that hold
 
@@ -75,7 +77,6 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | A flood that causes deferrals | Meters of the roster in the same flood | Verifying each connection is the work that the replica lacks the capacity for |
 | Few absent meters, or a sample that misses many | Dropouts, which every large round has | Any wait is finite, and waiting longer for these makes every round last that long. `stall-timeout` selects it. The charge has the fix above |
 | A segment that has just started | A fast link after an outage | Treating failed downloads as slow keeps fast meters out instead. Neither case is charged |
-| A logger's own syncs | None: the meter does not control that writer | A fixed duration of the meter's writes has no bound on such a disk |
 | Short histories in a record of 39375743 | A seasonal load | The record has no gaps. Refusing all such records discards right ones, which cost a budget to repeat |
 | Short histories of another kind | Homes of the same kind | No reading of that season exists. Omitting those homes gives them the others' response too |
 | A single longer interval, or drift of one-minute rows | Lost rows | Filling them counts missing energy as zero. Regularity is a heuristic |
@@ -107,7 +108,7 @@ A third party that names the new address is one more machine that can be lost, a
 
 ## Unwritten rows and unread context
 
-The model that [fixed the spooler's backlog](bugs/spooler-lost-its-backlog.md) wrote these arguments, and nobody has reviewed them.
+The model that [fixed the spooler's backlog](bugs/spooler-lost-its-backlog.md) wrote these arguments. The second review accepts them, except that of the first row.
 
 A source that never waits can write any number of rows while the disk takes none, so some must be dropped, and the log counts them. A row that the source has written to a pipe is in memory until the disk has it, and a pipe tells the source nothing about that moment.
 No program can keep such a row through a power cut. Letting the source wait would shorten that time but not remove it, and a logger that waits misses readings.

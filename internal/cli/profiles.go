@@ -29,7 +29,7 @@ type profileReport[T any] struct {
 	Groups           []T       `json:"groups"`
 }
 
-const fullHistoriesFlag = "assume-full-histories"
+const fullHistoriesFlag, uncertainFlag = "assume-full-histories", "allow-uncertain"
 
 func addFullHistoriesFlag(command *cobra.Command) *cobra.Command {
 	command.Flags().Bool(fullHistoriesFlag, false, "use an earlier release's measurement although its seasons suggest that the homes had short histories")
@@ -49,7 +49,7 @@ func checkProfiles(command *cobra.Command, measured operator.Profiles) error {
 	return nil
 }
 
-// setReportAction makes command print one row per group, as JSON or with printTable.
+// setReportAction makes command print one row per group, as JSON or with printTable. If command has uncertainFlag, it refuses long outages.
 func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRows func(*profiles.Estimate) []T, printTable func(io.Writer, []T) error) *cobra.Command {
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	var connection *operatorConnection
@@ -60,6 +60,11 @@ func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRow
 		}
 		if err := checkProfiles(command, m); err != nil {
 			return err
+		}
+		if isAllowed, err := command.Flags().GetBool(uncertainFlag); err == nil && !isAllowed {
+			if err := m.CheckOutages(); err != nil {
+				return fmt.Errorf("%w. Pass --%s for those figures", err, uncertainFlag)
+			}
 		}
 		if publishesPlots && !command.Flags().Changed("backup") {
 			publish := connection.withClient(func(ctx context.Context, client *operator.Client, _ *cobra.Command, _ []string) error {
@@ -82,7 +87,7 @@ func setReportAction[T any](command *cobra.Command, publishesPlots bool, listRow
 }
 
 func newGroupsCommand() *cobra.Command {
-	return setReportAction(addFullHistoriesFlag(&cobra.Command{
+	command := setReportAction(addFullHistoriesFlag(&cobra.Command{
 		Use:   "groups",
 		Short: "Describe each group's size, daily shape and response to weather",
 		Long: `Describe the mean home of each group that "operator measure" has released. The figures are noised,
@@ -91,6 +96,8 @@ and say nothing about which homes are in a group. On a cluster, it also draws mi
   blindcohort groups --backup models.backup --json`,
 		Args: cobra.NoArgs,
 	}), true, (*profiles.Estimate).DescribeGroups, printGroups)
+	command.Flags().Bool(uncertainFlag, false, "print the figures even if the homes' long outages can move them by over 5%")
+	return command
 }
 
 func printGroups(output io.Writer, groups []profiles.Description) error {

@@ -48,6 +48,9 @@ func (p Profiles) DescribeSource() string {
 	if dayCount, isPartial := p.CountMeasuredDays(); isPartial {
 		coverage = fmt.Sprintf(" In at least one group, most homes have readings on only %d of those days, so other seasons have no forecast.", dayCount)
 	}
+	if err := p.CheckOutages(); err != nil {
+		coverage += fmt.Sprintf(" Note that %v.", err)
+	}
 	return fmt.Sprintf("The measurement of %s covers %s to %s. It has %d uploads (rounds: %d), %.0f%% of them in released groups, and is scaled to %d homes.%s",
 		p.Record.GetStartTime().Format(time.DateOnly), p.GetFirstDay(), p.LastDay, p.Record.CountReceipts(), len(p.Record.Rounds),
 		100*min(p.ComputeMeasuredShare(), 1), p.HomeCount, p.DescribeOmissions()+coverage)

@@ -12,6 +12,6 @@ Comparing the counts of enrollments was rejected, because equal counts do not sh
 
 **Cost.** A copy that was taken between an enrollment and the next task, or that has signed a policy of its own, also gets a new task, whose first round waits an hour if it is sampled.
 
-**Limit.** Until that task is published, the credentials are eligible under the running one, because the copy's files equal those of a current directory. A fleet that has outgrown the policy keeps the seed until its own task is signed.
+**Open.** Until that task is published, the credentials are eligible under the running one, because the copy's files equal those of a current directory. A fleet that has outgrown the policy keeps the seed until its own task is signed.
 
 **Tests.** `TestRecoveryReplacesASeedThatMayPrecedeTheCopysKeys` and `TestKnownIssueCopyEnrollsKeysAfterTheirSeed`.
