@@ -54,6 +54,7 @@ days than it was trained on. It prints a table and writes a JSON report and an H
 	flags.IntVar(&o.SampleCount, "sample-count", o.SampleCount, "largest number of homes to train in a round; their sums are scaled up")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the initial weights, the noise and the synthetic fleet")
 	flags.IntVar(&o.SeedCount, "seed-count", o.SeedCount, "number of trainings, with consecutive seeds from --seed; the report gives their mean and range")
+	_ = command.MarkFlagRequired("report")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return f.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}

@@ -136,7 +136,7 @@ func TestEvaluateExplainsRefusals(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for flags, expected := range map[string]string{
 		"--report out.json":                          "[readings synthetic]",
-		"--synthetic":                                "the output path is empty",
+		"--synthetic":                                `required flag(s) "report" not set`,
 		"--synthetic --report out.html":              "expected different files",
 		"--readings pilot.csv --report ./pilot.csv":  "expected different files",
 		"--synthetic --report missing/out.json":      "cannot write missing/out.json: no such file or directory",
