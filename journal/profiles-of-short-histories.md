@@ -115,7 +115,7 @@ So the limit of 5% applies to what the missing readings add. The daily load that
 
 A day is refused if, in any group, a multiple of the profile's error without privacy noise, plus the distance to the solution with ramps, exceeds 5%. The multiple is five times the fraction of missing days, and at most 2.5.
 With 90 days, about 1,300 of 8,680 days of a group had moved by over 5%, and by up to 100%. Of about 800 that pass, 11 do, by up to 8.2%, and 10 of them are among the 50 or so of heat pumps. With a quarter at 60 days, those are 412 of 30,660, and 58 of about 24,200, by up to 10.4%.
-All 58 are batteries, whose probes are lost in the privacy noise of 6,000 homes.
+All 58 are batteries, whose probes are lost in the privacy noise of 6,000 homes. These figures precede [a change](bugs/privacy-noise-refused-right-demand.md) of how the rule treats that noise.
 
 | Option | Outcome |
 |---|---|

@@ -107,6 +107,8 @@ func (o *forecastOptions) formatForecast(measured operator.Profiles, warnings io
 	}
 	if err := profiles.CheckHistoryErrors(demands); err != nil && !o.allowsUncertain {
 		return nil, fmt.Errorf("on %s, %w. Pass --allow-uncertain for the demand with that error", date, err)
+	} else if err != nil {
+		fmt.Fprintf(warnings, "Warning: on %s, %v.\n", date, err)
 	}
 	var hourTotals []float64
 	hourStarts := listHourStarts(date, cmp.Or(o.zone, time.UTC))

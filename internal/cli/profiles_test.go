@@ -81,4 +81,7 @@ func TestUnreliableProfilesGiveNoDemand(t *testing.T) {
 			t.Errorf("%s gives %q, expected %q and isRefused %v", test.commandLine, text, test.expected, test.isRefused)
 		}
 	}
+	if _, warnings, _ := executeCommandLine(forecast + uncertain + " --allow-uncertain"); !strings.Contains(warnings, "% in group 0") {
+		t.Errorf("--allow-uncertain gives the warnings %q, expected the error of group 0", warnings)
+	}
 }

@@ -9,6 +9,6 @@ A tester of the operator's tools found errors of 102% with `--day-count 60` and 
 Days outside a shorter period count as missing. Outages that homes cannot impute count with their fraction of all days, because the gaps do not show whether they are at different times.
 The bound is an estimate, so up to about 1% of all groups' days that pass still exceed it, by a factor of up to two.
 
-**Cost.** A fleet of all synthetic kinds gets no day without the flag if its homes have 90 days, 18% of the days if a quarter has 60, and 96% if a tenth has 120. A complete year loses none. A group is also refused if such outages are 5% of its days, even if they coincide and do no harm. The bound is cautious under much privacy noise: a pilot of 600 homes with 90 days was refused for 29%, although three runs erred by at most 3.3%. No format changed.
+**Cost.** A fleet of all synthetic kinds gets no day without the flag if its homes have 90 days, 18% of the days if a quarter has 60, and 96% if a tenth has 120. A complete year loses none. A group is also refused if such outages are 5% of its days, even if they coincide and do no harm. Its first version [took privacy noise for missing readings](privacy-noise-refused-right-demand.md). No format changed.
 
 **Test.** `TestDaysThatShortHistoriesMoveByOverFivePercentAreRefused`, `TestDaysThatAShortPeriodMovesByOverFivePercentAreRefused`, `TestDaysThatLongSeparateOutagesBiasAreRefused` and `TestUnreliableProfilesGiveNoDemand`.

@@ -15,6 +15,7 @@ const (
 	regressorCount                = 12
 	coefficientCount              = hourCount * regressorCount
 	heatingIndex, irradianceIndex = 1, 5
+	weekendIndex, sundayIndex     = 6, 7
 	// seasonIndex is that of the first annual harmonic. They are the last regressors, so they hold only what the weather does not explain.
 	seasonIndex = 8
 
@@ -120,9 +121,9 @@ func (b *basis) listTerms(day *conditions) (terms [hourCount]vector) {
 	}
 	switch day.weekday {
 	case time.Sunday:
-		common[6], common[7] = 1, 1
+		common[weekendIndex], common[sundayIndex] = 1, 1
 	case time.Saturday:
-		common[6] = 1
+		common[weekendIndex] = 1
 	default:
 	}
 	if b.hasSeasons {

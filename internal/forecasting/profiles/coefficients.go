@@ -23,6 +23,16 @@ func (c *coefficients) computeDot(other *coefficients) (sum float64) {
 
 func (c *coefficients) computeNorm() float64 { return math.Sqrt(c.computeDot(c)) }
 
+// computeDailyResponseNorm returns the standard deviation that the weather and the season give a day's kWh.
+func (c *coefficients) computeDailyResponseNorm() float64 {
+	var sum vector
+	for hour := range c {
+		sum.addScaled(&c[hour], 1)
+	}
+	sum[0], sum[weekendIndex], sum[sundayIndex] = 0, 0, 0
+	return math.Sqrt(sum.computeDot(&sum))
+}
+
 func (c *coefficients) addScaled(other *coefficients, factor float64) {
 	for hour := range c {
 		c[hour].addScaled(&other[hour], factor)

@@ -82,9 +82,8 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
 			rampError := regressors[hour].computeDot(&g.rampProfile[hour]) - load
-			profileVariance := g.posteriors[hour].computeVariance(regressors[hour]) + g.computeSizeVariance(load)
-			variance := profileVariance + rampError*rampError + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
-			samplingSD := math.Sqrt(max(profileVariance-g.computeNoiseVariance(hour, &regressors[hour]), 0))
+			variance := g.posteriors[hour].computeVariance(regressors[hour]) + g.computeSizeVariance(load) + rampError*rampError + load*load*g.varianceSum/(g.sizeSum*g.sizeSum)
+			samplingSD := math.Sqrt(g.noiselessPosteriors[hour].computeVariance(regressors[hour]))
 			demand.historyError += homeCount * (historySigmas*samplingSD + math.Abs(rampError) + outageError*math.Abs(load)) // the hours of a day err together
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
@@ -97,19 +96,33 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 // maxHistoryError. Groups with a complete year always pass.
 func CheckHistoryErrors(demands []Demand) error {
 	var failures []string
+	var fleet Demand
 	for _, demand := range demands {
-		var magnitude float64
-		for _, kWh := range demand.Expected {
-			magnitude += math.Abs(kWh)
+		if fraction := demand.computeHistoryFraction(); fraction > maxHistoryError {
+			failures = append(failures, fmt.Sprintf("%.0f%% in group %d", math.Ceil(100*fraction), demand.Group))
 		}
-		if demand.historyError > maxHistoryError*magnitude {
-			failures = append(failures, fmt.Sprintf("%.0f%% in group %d", math.Ceil(100*demand.historyError/magnitude), demand.Group))
+		fleet.historyError += demand.historyError
+		for hour, kWh := range demand.Expected {
+			fleet.Expected[hour] += kWh
 		}
 	}
 	if len(failures) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the homes' missing readings can cause an error of %s, expected at most %.0f%%", strings.Join(failures, " and "), 100*maxHistoryError)
+	var sumText string
+	if len(demands) > 1 {
+		sumText = fmt.Sprintf(". They can move the sum of all %d groups by %.0f%%", len(demands), math.Ceil(100*fleet.computeHistoryFraction()))
+	}
+	return fmt.Errorf("the homes' missing readings can cause an error of %s, expected at most %.0f%%%s", strings.Join(failures, " and "), 100*maxHistoryError, sumText)
+}
+
+// computeHistoryFraction returns historyError as a fraction of the sum of the hours' magnitudes.
+func (d *Demand) computeHistoryFraction() float64 {
+	magnitude := minResponseNorm
+	for _, kWh := range d.Expected {
+		magnitude += math.Abs(kWh)
+	}
+	return d.historyError / magnitude
 }
 
 // measureSeasonDistance returns the days between two dates, apart from whole years.

@@ -22,6 +22,9 @@ const (
 	// A round's gap counts from fleetGapSigmas standard deviations of its noise on. A group has its own if that is
 	// groupGapSigmas of them away from the fleet's.
 	fleetGapSigmas, groupGapSigmas = 2, 4
+	// Noise alone takes one of the gaps beyond fleetGapSigmas in most measurements. A part of [gaps] therefore counts only if the
+	// squares of its positive gaps add up to minGapChiSquare variances, which noise does with a probability of about 0.001.
+	minGapChiSquare = 25
 )
 
 // The three parts of [gaps] start at 0, omittedOffset and imputedOffset.
@@ -52,25 +55,12 @@ func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
 		return result
 	}
 	for segment := range result {
-		fleetGap, fleetSigma := fleet.computeMean(segment)
-		fleetGap = roundGap(fleetGap, fleetGapSigmas*fleetSigma)
-		gap, sigma := own.computeMean(segment)
-		if math.Abs(gap-fleetGap) < groupGapSigmas*sigma {
-			gap = fleetGap
-		} else {
-			gap = roundGap(gap, fleetGapSigmas*sigma)
+		result[segment] = fleet.roundGap(segment)
+		if gap, sigma := own.computeMean(segment); math.Abs(gap-result[segment]) >= groupGapSigmas*sigma {
+			result[segment] = own.roundGap(segment)
 		}
-		result[segment] = gap
 	}
 	return result
-}
-
-// roundGap returns 0 or 1 if gap is within tolerance of the nearer one or beyond it, and otherwise gap.
-func roundGap(gap, tolerance float64) float64 {
-	if min(gap, 1-gap) < tolerance {
-		return math.Round(min(max(gap, 0), 1))
-	}
-	return gap
 }
 
 // gapSum pools the uploaded gaps of released slots.
@@ -90,6 +80,24 @@ func (s *gapSum) addSlot(slot measurement.Slot, noiseSigma float64) {
 
 func (s *gapSum) computeMean(segment int) (gap, noiseSigma float64) {
 	return s.sums[segment] / (gapAmplitude * s.size), math.Sqrt(s.variance) / (gapAmplitude * s.size)
+}
+
+// roundGap returns the mean gap of segment, or the nearer of 0 and 1 if the noise explains the difference.
+func (s *gapSum) roundGap(segment int) float64 {
+	var chiSquare float64
+	for offset := range segmentCount {
+		if gap, sigma := s.computeMean(segment - segment%segmentCount + offset); gap > 0 {
+			chiSquare += gap * gap / (sigma * sigma)
+		}
+	}
+	gap, sigma := s.computeMean(segment)
+	switch {
+	case chiSquare < minGapChiSquare:
+		return 0
+	case min(gap, 1-gap) < fleetGapSigmas*sigma:
+		return math.Round(min(max(gap, 0), 1))
+	}
+	return gap
 }
 
 // listDayGaps spreads the gaps of the segments over their days. See [basis.interpolateGaps] for rampFraction.

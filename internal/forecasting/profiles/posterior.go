@@ -12,6 +12,10 @@ const (
 	gapError = 0.05
 	// minResponseNorm, in kWh, avoids a division by zero in a group without load.
 	minResponseNorm = 1e-9
+	// typicalDailyError is the daily error of a complete year, as a fraction of [coefficients.computeDailyResponseNorm].
+	typicalDailyError = 0.025
+	// That norm also counts a response of hiddenResponseSigmas standard deviations of its noise, which shrinkage would have removed.
+	hiddenResponseSigmas = 2
 )
 
 // posterior is the distribution of one hour's coefficients, given a group's projection.
@@ -39,11 +43,12 @@ type solution struct {
 	profile coefficients
 	// scaledProjection is the homes' mean projection after shrinkage, with its responses multiplied by responseScale.
 	scaledProjection coefficients
-	posteriors       *[hourCount]posterior
+	// noiselessPosteriors have only the errors that the homes' days leave, and no privacy noise.
+	posteriors, noiselessPosteriors *[hourCount]posterior
 }
 
 func (e *Estimate) solveProfile(pooled *pool, gaps dayGaps) solution {
-	s, projector := solution{posteriors: new([hourCount]posterior)}, e.basis.newProjector(gaps)
+	s, projector := solution{posteriors: new([hourCount]posterior), noiselessPosteriors: new([hourCount]posterior)}, e.basis.newProjector(gaps)
 	sum := projector.projectProfile(&pooled.originSum)
 	sum.scaleResponses(responseScale)
 	sum.addScaled(&pooled.deviationSum, 1)
@@ -58,14 +63,25 @@ func (e *Estimate) solveProfile(pooled *pool, gaps dayGaps) solution {
 		values[0] *= constantErrorWeight * projector.responseWeight
 		responseNorms[hour] = math.Sqrt(values.computeDot(&values))
 	}
-	relativeError := math.Hypot(pooled.estimateDailyError()/max(responseNorms.ComputeSum(), minResponseNorm), gapError*(1-projector.responseWeight))
+	normSum, relativeGapError := max(responseNorms.ComputeSum(), minResponseNorm), gapError*(1-projector.responseWeight)
+	relativeError := math.Hypot(pooled.estimateDailyError(0)/normSum, relativeGapError)
+	dailyNorm := projection.computeDailyResponseNorm()
+	hiddenNorm := hiddenResponseSigmas * math.Sqrt(hourCount/pooled.precision) / responseScale
+	yearFraction := math.Pow(projector.responseWeight, 4) * float64(len(e.basis.days)) / yearDayCount // see [design.computeWeights]
+	typicalError := typicalDailyError * math.Hypot(dailyNorm, hiddenNorm) / math.Sqrt(yearFraction)
+	noiselessError := math.Hypot(pooled.limitDailyError(typicalError), relativeGapError*dailyNorm) / normSum
+	listVariances := func(hour int, relativeError, noiseVariance float64) *vector {
+		responseError := relativeError * responseNorms[hour]
+		variances := newConstantVector(responseError*responseError + noiseVariance/(responseScale*responseScale))
+		variances[0] = responseError*responseError/(projector.responseWeight*projector.responseWeight) + noiseVariance
+		return &variances
+	}
 	unmeasuredFraction := 1 - float64(len(e.basis.listMeasuredDays(gaps)))/float64(len(e.basis.days))
 	for hour, responseNorm := range responseNorms {
-		responseError, constantError := relativeError*responseNorm, relativeError*responseNorm/projector.responseWeight
-		variances := newConstantVector(responseError*responseError + 1/(pooled.precision*responseScale*responseScale))
-		variances[0] = constantError*constantError + 1/pooled.precision
 		load := math.Hypot(math.Hypot(projection[hour][0], responseNorm/projector.responseWeight), e.MeanLoadKW)
-		s.profile[hour] = s.posteriors[hour].fitProjection(&projector.matrices[hour], &projection[hour], &variances, computePenalties(load, unmeasuredFraction))
+		penalties, matrix := computePenalties(load, unmeasuredFraction), &projector.matrices[hour]
+		s.profile[hour] = s.posteriors[hour].fitProjection(matrix, &projection[hour], listVariances(hour, relativeError, 1/pooled.precision), penalties)
+		s.noiselessPosteriors[hour].fitProjection(matrix, &projection[hour], listVariances(hour, noiselessError, minResponseNorm), penalties)
 	}
 	return s
 }

@@ -17,6 +17,8 @@ const (
 	probeBlockDayCount = 4
 	// probeVarianceFactor allows for longer correlations, and for days with larger residuals than the mean.
 	probeVarianceFactor = 2
+	// probeSigmas is the half-width of the daily error's confidence interval, in standard deviations of the probes' privacy noise.
+	probeSigmas = 3
 )
 
 // probes holds sums of a home's residuals, in the unit of its coefficients.
@@ -45,10 +47,20 @@ func (p *probes) encodeValues(values []float32, factor, maxSquaredNorm float64) 
 }
 
 // estimateDailyError returns the standard deviation that the residuals give a response's sum over the hours, without the privacy noise.
-func (p *pool) estimateDailyError() float64 {
-	variance := -1 / p.precision
+// It takes the power of that noise to be sigmaCount standard deviations below its mean.
+func (p *pool) estimateDailyError(sigmaCount float64) float64 {
+	variance := (sigmaCount*math.Sqrt(2.0/probeCount) - 1) / p.precision
 	for _, sum := range p.probeSums {
 		variance += sum * sum / (p.precision * p.precision * probeCount)
 	}
 	return math.Sqrt(probeVarianceFactor*hourCount*max(variance, 0)) / probeScale
+}
+
+// limitDailyError returns the daily error that is nearest to typicalError among those that the probes permit. Probes that are
+// lost in the privacy noise permit any, and a [measurement.Record.IsVersion1] has none.
+func (p *pool) limitDailyError(typicalError float64) float64 {
+	if p.probeSums == (probes{}) {
+		return typicalError
+	}
+	return min(max(typicalError, p.estimateDailyError(-probeSigmas)), p.estimateDailyError(probeSigmas))
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"testing"
-	"time"
 
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/forecasting/synthetic"
@@ -44,6 +43,7 @@ func (f *fixture) measureWithGaps(missingRanges [][2]int, homes ...*readings.Hou
 type dayError struct {
 	actual, statedSD float64
 	isRefused        bool // by [CheckHistoryErrors]
+	dayOffset        int  // from the last day of the period
 }
 
 // compareDays compares each day of the second year that has a forecast with that day of expected.
@@ -59,7 +59,9 @@ func (f *fixture) compareDays(estimate *Estimate, expected *readings.Hourly) (da
 			magnitude += math.Abs(float64(kWh))
 		}
 		difference := demands[0].Expected.ComputeSum() - sumDays(expected, dayIndex, dayIndex+1)
-		dayErrors = append(dayErrors, dayError{math.Abs(difference) / magnitude, demands[0].NoiseSD.ComputeSum() / magnitude, CheckHistoryErrors(demands) != nil})
+		dayErrors = append(dayErrors, dayError{
+			math.Abs(difference) / magnitude, demands[0].NoiseSD.ComputeSum() / magnitude, CheckHistoryErrors(demands) != nil, dayIndex - DefaultDayCount + 1,
+		})
 	}
 	return dayErrors
 }
@@ -175,12 +177,7 @@ func TestDaysThatAShortPeriodMovesByOverFivePercentAreRefused(t *testing.T) {
 			homes := f.generateHomes(profile, 20)
 			expected := f.forecastFromCompleteHistories(homes)
 			for _, test := range []struct{ periodDayCount, historyDayCount int }{{28, 16}, {60, 16}, {28, 28}, {60, 60}, {90, 90}} {
-				parameters, err := ParseParameters(&f.record)
-				requireNoError(t, err)
-				parameters.DayCount = test.periodDayCount
-				record, err := parameters.NewRecord(time.Now())
-				requireNoError(t, err)
-				f.record.Parameters = record.Parameters
+				f.setPeriodDayCount(test.periodDayCount)
 				estimate := f.measureWithGaps([][2]int{{0, DefaultDayCount - test.historyDayCount}}, homes...)
 				if dayCount, maxError := summarizeAcceptedDays(f.compareDays(estimate, expected)); !(maxError <= 0.05) {
 					t.Errorf("%s, %+v from day %d: %d days are accepted, with errors up to %.3f", profile, test, startDayOfYear, dayCount, maxError)
