@@ -89,7 +89,7 @@ func TestMeterChargesOnlyIfItsUploadFitsTheOpenPhase(t *testing.T) {
 			defer func() { _ = server.Close() }()
 
 			m := &Meter{config: Config{OnIdle: func(context.Context) {
-				if isRequesting {
+				if isRequesting || test.expectedRequestCount <= 2 { // only the delay before a further probe is idle
 					t.Error("OnIdle has run during a measurement")
 				}
 			}}, idling: newIdleLock()}
