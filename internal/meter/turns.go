@@ -21,6 +21,8 @@ const (
 	turnPeriod = 8
 	// turnStride is coprime to turnPeriod, and spreads a meter's turns evenly over it.
 	turnStride = 3
+	// turnRotation moves a meter within its part of the positions once per period. The golden ratio leaves the smallest gaps.
+	turnRotation = math.Phi - 1
 	// turnLoad is the part of the window that a segment's turns take on average.
 	turnLoad = 0.95
 	// turnOverlap is the part of the window by which a turn starts early. One meter alone cannot saturate a segment.
@@ -73,7 +75,8 @@ func (s *proofState) computeTurnSilence() time.Duration {
 }
 
 // computeTurnPosition returns a value in [0, 1) that is uniform over the meters, and below 1/turnPeriod once in any
-// turnPeriod consecutive training steps or decrypted measurement rounds.
+// turnPeriod consecutive training steps or decrypted measurement rounds. That lowest position changes with each period,
+// because the last turns of a full segment withdraw.
 func (p *participation) computeTurnPosition() float64 {
 	roundIndex := p.view.bundle.Step
 	if p.view.bundle.IsMeasurement() { // those rounds have one step
@@ -82,5 +85,7 @@ func (p *participation) computeTurnPosition() float64 {
 		}
 	}
 	digest := wire.Hash("turn", &p.config.Credential.MeterID)
-	return math.Ldexp(float64(binary.BigEndian.Uint32(digest[:])+roundIndex*turnStride*(1<<32/turnPeriod)), -32)
+	firstPart, offset := math.Modf(math.Ldexp(float64(binary.BigEndian.Uint32(digest[:])), -32) * turnPeriod)
+	part := (uint32(firstPart) + roundIndex*turnStride) % turnPeriod
+	return (float64(part) + math.Mod(offset+float64(roundIndex/turnPeriod)*turnRotation, 1)) / turnPeriod
 }

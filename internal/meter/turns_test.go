@@ -37,6 +37,23 @@ func TestEveryMeterOfASegmentHasATurnInEightRounds(t *testing.T) {
 	}
 }
 
+// A full segment has no time left for its last turns. With a fraction of 1/8, a meter has one turn per period.
+func TestEveryMeterHasAnEarlyTurnInThreePeriods(t *testing.T) {
+	const meterCount, maxPosition = 2000, 0.5 / turnPeriod
+	for _, firstStep := range []uint32{0, 5 * turnPeriod} {
+		for id := range identity.MeterID(meterCount) {
+			p, minPosition := participation{Meter: &Meter{config: Config{Credential: identity.Credential{MeterID: id}}}}, 1.0
+			for step := range uint32(3 * turnPeriod) {
+				p.view.bundle = &verifiedBundle{Bundle: protocol.Bundle{Step: firstStep + step}}
+				minPosition = min(minPosition, p.computeTurnPosition())
+			}
+			if minPosition >= maxPosition {
+				t.Fatalf("from step %d on, the lowest position of meter %d is %.3f, expected below %.3f", firstStep, id, minPosition, maxPosition)
+			}
+		}
+	}
+}
+
 func TestEachMeasurementRoundHasOtherTurns(t *testing.T) {
 	record, positions := measurement.Record{ValueCount: 1}, map[float64]bool{}
 	p := participation{Meter: new(Meter), round: &protocol.Round{Task: protocoltest.NewTask(1)}} // the rounds' draws are congruent
