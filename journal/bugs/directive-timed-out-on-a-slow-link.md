@@ -6,8 +6,8 @@
 
 **Cause.** As [for the sums](sum-timed-out-on-a-slow-link.md), the request had the timeout of a status poll, and each attempt started from the first byte.
 
-**Fix.** After one timeout, the attempts end only if they stall for 2 s. The first keeps its limit, so that a slow direct link still yields to a fast relay.
+**Fix.** Once [every path has failed](directive-stayed-on-a-slow-relay.md), the attempts end only if they stall for 2 s. The earlier ones keep their limit, so that a slow direct link still yields to a fast relay.
 
-**Cost.** Each directive on such a link wastes 2 s of transfer. If the second path is slow too, it is used to the end, although a third may be fast.
+**Cost.** Each directive on such a link wastes at least 2 s of transfer.
 
 **Tests.** `TestDirectiveArrivesOverASlowLink`. `TestRetriesOfADirectiveToASilentReplicaTimeOutEarly` covers the stall.

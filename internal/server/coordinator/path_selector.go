@@ -64,12 +64,18 @@ func callReplica[T any](ctx context.Context, m *monitor, group, peerAddress stri
 	return callSelectedPath(ctx, m, group, peerAddress, call)
 }
 
-// callSelectedPath is [callReplica] without its timeout.
+// callSelectedPath is [callReplica] without its timeout if every path has failed recently, so that no faster one is left to try.
 func callSelectedPath[T any](ctx context.Context, m *monitor, group, peerAddress string, call func(context.Context, control.Group) (T, error)) (T, error) {
 	m.mutex.Lock()
 	selector := m.findPathSelector(group, peerAddress)
 	path := selector.selectPath(time.Now())
+	hasFailed := time.Since(selector.failureTimes[path.relayAddress]) < pathFailureLifetime // then so have the others
 	m.mutex.Unlock()
+	if !hasFailed {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+	}
 	answer, err := call(ctx, path.Group)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
