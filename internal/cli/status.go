@@ -50,7 +50,18 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		completeCommands := func(text string) string {
 			return overview.CompleteCommands(text, formatConnectionFlags(command.Flags()), connection.clusterDirectory)
 		}
+		var replicas []control.MemberStatus
 		report, err := client.GetReport(ctx)
+		if err != nil && !protocol.IsFinal(err) {
+			// A leader may have been elected just as the default timeout ended.
+			if replicas = probeReplicas(command.Context(), client); hasCoordinatorLeader(replicas) && connection.timeout == 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = connection.newContext(command)
+				defer cancel()
+				report, err = client.GetReport(ctx)
+				replicas = nil
+			}
+		}
 		hasLeaderAnswered := err == nil
 		if hasLeaderAnswered && len(report.History) > 0 {
 			if connection.timeout == 0 {
@@ -73,12 +84,11 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 			return buffered.Flush()
 		}
 
-		ctx, cancel := context.WithTimeout(command.Context(), probeTimeout)
-		defer cancel()
-		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, client.ProbeReplicas(ctx)}
-		if hasLeaderAnswered && slices.ContainsFunc(outage.Replicas, func(member control.MemberStatus) bool {
-			return member.IsLeader && member.Group == control.CoordinatorGroup
-		}) {
+		if replicas == nil {
+			replicas = probeReplicas(command.Context(), client)
+		}
+		outage := statusOutage{"no_leader", overview.NoLeaderRemedy, replicas}
+		if hasLeaderAnswered && hasCoordinatorLeader(replicas) {
 			return fmt.Errorf("the coordinator's leader answered, but its round history did not arrive; a slow link needs a longer --timeout: %w", err)
 		}
 		if remedies := overview.ListRemedies(outage.Replicas); len(remedies) > 0 {
@@ -86,6 +96,8 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		}
 		if hasLeaderAnswered {
 			outage.Remedy = "A leader answered at first, so a slow link may only need a longer --timeout. If the coordinator has failed since:\n" + outage.Remedy
+		} else if hasCoordinatorLeader(replicas) {
+			outage.Remedy = "A replica says that it leads, so an overloaded server may only need a longer --timeout. If that does not help:\n" + outage.Remedy
 		}
 		if *isJSON {
 			return errors.Join(program.PrintJSON(output, outage), err)
@@ -95,6 +107,18 @@ privacy spent. If the coordinator has no leader, show what each replica says and
 		return errors.New("no replica answers as the coordinator's leader")
 	})
 	return command
+}
+
+func probeReplicas(ctx context.Context, client *operator.Client) []control.MemberStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return client.ProbeReplicas(ctx)
+}
+
+func hasCoordinatorLeader(replicas []control.MemberStatus) bool {
+	return slices.ContainsFunc(replicas, func(member control.MemberStatus) bool {
+		return member.IsLeader && member.Group == control.CoordinatorGroup
+	})
 }
 
 func printStatus(output io.Writer, report *overview.Report, shownRounds []control.RoundSummary, completeCommands func(text string) string) {

@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,15 @@ import (
 // runStatusWithSlowHistory asks a leader that needs longer than the default timeout to deliver more than one round.
 // Asked as a replica, it no longer leads.
 func runStatusWithSlowHistory(t *testing.T, flags string) (string, error) {
+	return runStatusWithHandler(t, flags, func(writer http.ResponseWriter, request *http.Request) {
+		roundCount, _ := strconv.Atoi(path.Base(request.URL.Path))
+		if roundCount <= 1 || ctxtime.Sleep(request.Context(), 5100*time.Millisecond) == nil {
+			_ = json.NewEncoder(writer).Encode(control.Status{History: make([]control.RoundSummary, roundCount)})
+		}
+	})
+}
+
+func runStatusWithHandler(t *testing.T, flags string, handler http.HandlerFunc) (string, error) {
 	s := newOfflineSession(t)
 	for _, command := range []string{"init", "server leader", "operator alice"} {
 		s.expectSuccess("authority " + command)
@@ -28,12 +38,7 @@ func runStatusWithSlowHistory(t *testing.T, flags string) (string, error) {
 	s.requireNoError(err)
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", node.NewPublicTLS())
 	s.requireNoError(err)
-	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		roundCount, _ := strconv.Atoi(path.Base(request.URL.Path))
-		if roundCount <= 1 || ctxtime.Sleep(request.Context(), 5100*time.Millisecond) == nil {
-			_ = json.NewEncoder(writer).Encode(control.Status{History: make([]control.RoundSummary, roundCount)})
-		}
-	})}
+	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	command, output := newStatusCommand(), new(strings.Builder)
@@ -53,5 +58,26 @@ func TestSlowHistoryIsNotAMissingLeader(t *testing.T) {
 	output, err := runStatusWithSlowHistory(t, "")
 	if roundCount := strings.Count(output, `"outcome"`); err != nil || roundCount != 5 {
 		t.Errorf("the status has %d rounds and the error %v, expected 5 and none", roundCount, err)
+	}
+}
+
+// The replica says that it leads, but serves the status only after the default timeout.
+func TestLeaderThatIsElectedAtTheTimeoutIsAsked(t *testing.T) {
+	getStartTime := sync.OnceValue(time.Now)
+	_, probePath := control.RouteReplica.Expand()
+	output, err := runStatusWithHandler(t, "", func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.URL.Path == probePath:
+			status := new(control.ReplicaStatus)
+			status.Group, status.IsLeader = control.CoordinatorGroup, true
+			_ = json.NewEncoder(writer).Encode(status)
+		case time.Since(getStartTime()) > 5*time.Second:
+			_ = json.NewEncoder(writer).Encode(control.Status{})
+		default:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	if err != nil || strings.Contains(output, "no_leader") {
+		t.Errorf("the output is %q with the error %v, expected the leader's status", output, err)
 	}
 }

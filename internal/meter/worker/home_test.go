@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,7 @@ var midnight = time.Date(2026, 7, 15, 0, 0, 0, 0, time.FixedZone("", -7*3600))
 func newHomeFixture(t *testing.T) *homeFixture {
 	f := &homeFixture{t: t, now: midnight.Add(time.Minute), message: request{publication: newPublication(t, nil)}}
 	f.home = newHome(newOptions(t.TempDir(), slog.New(slog.NewTextHandler(&f.log, nil))))
+	f.idleTickLimit = math.MaxInt // on a starved machine, a test would rotate a file whose read was abandoned
 	writeReadings(t, f.StateDirectory, midnight, 30)
 	return f
 }

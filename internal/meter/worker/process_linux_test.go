@@ -259,7 +259,7 @@ func TestBlockedReadIsReportedAndRetried(t *testing.T) {
 
 func TestSlowReadIsNotAbandoned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		requireNoError(t, new(readMonitor).runRead(t.Context(), func(ctx context.Context) error {
+		requireNoError(t, new(readMonitor).runRead(t.Context(), defaultIdleTickLimit, func(ctx context.Context) error {
 			for start := time.Now(); time.Since(start) < 5*time.Minute && ctx.Err() == nil; {
 				time.Sleep(time.Second)
 			}

@@ -33,6 +33,8 @@ type Options struct {
 	// LearnerCommand, if not nil, is the program and the arguments that train instead of the built-in learner.
 	LearnerCommand []string
 	Logger         *slog.Logger
+
+	idleTickLimit int // replaces defaultIdleTickLimit in tests
 }
 
 // ListStateNames returns the names of the worker's files in the state directory, except the forecast.

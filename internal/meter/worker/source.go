@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func (s *source) checkSettings(ctx context.Context) error {
 }
 
 func (s *source) runRead(ctx context.Context, read func(context.Context) error) error {
-	err := s.monitor.runRead(ctx, read)
+	err := s.monitor.runRead(ctx, cmp.Or(s.idleTickLimit, defaultIdleTickLimit), read)
 	if errors.Is(err, errReadBlocked) {
 		return fmt.Errorf("readings file %s: %w", s.ReadingsPath, err)
 	}

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A read is blocked after maxIdleTickCount ticks without progress. A ticker drops the ticks of a stopped
+	// A read is blocked after defaultIdleTickLimit ticks without progress. A ticker drops the ticks of a stopped
 	// process, so they measure running time.
-	progressInterval = 100 * time.Millisecond
-	maxIdleTickCount = 20
+	progressInterval     = 100 * time.Millisecond
+	defaultIdleTickLimit = 20
 	// maxBlockedReadCount limits the threads that blocked reads occupy. The worker then exits, and is replaced.
 	maxBlockedReadCount = 16
 )
@@ -34,7 +34,7 @@ type readMonitor struct{ runningCount atomic.Int32 }
 
 // runRead returns the result of read, however slow that is, or [errReadBlocked]. In the latter case, read may
 // still write to the variables that it has captured.
-func (m *readMonitor) runRead(ctx context.Context, read func(context.Context) error) error {
+func (m *readMonitor) runRead(ctx context.Context, idleTickLimit int, read func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	monitored, result := &progressContext{Context: ctx}, make(chan error, 1)
@@ -45,7 +45,7 @@ func (m *readMonitor) runRead(ctx context.Context, read func(context.Context) er
 	}()
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
-	for idleTickCount := 0; idleTickCount < maxIdleTickCount; {
+	for idleTickCount := 0; idleTickCount < idleTickLimit; {
 		select {
 		case err := <-result:
 			return err

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"blindcohort/internal/crypto/lattice"
@@ -27,6 +28,7 @@ type selectiveDealer struct {
 	stored, certified         chan struct{}
 	storedOnce, certifiedOnce sync.Once
 	home                      *clustertest.Home // written before stored is closed
+	isDealReplaced            atomic.Bool       // whether the certified deals lack the dealer's
 }
 
 func (d *selectiveDealer) intercept(ctx context.Context, home *clustertest.Home, request *client.Request, send client.Sender) (client.Response, error) {
@@ -53,6 +55,12 @@ func (d *selectiveDealer) intercept(ctx context.Context, home *clustertest.Home,
 		waitForSignal(ctx, d.stored)
 	case kind == protocol.KindFetchDeals && index >= firstCheatedIndex:
 		waitForSignal(ctx, d.certified)
+		response, err := send(ctx, request)
+		var inbox protocol.DealInbox
+		if response.Status == http.StatusOK && wire.Unmarshal(response.Body, &inbox) == nil && len(inbox) > 0 && inbox[0].Deal.DealerIndex != 0 {
+			d.isDealReplaced.Store(true)
+		}
+		return response, err
 	case kind == protocol.KindFetchTally && index <= d.lostCount:
 		return client.Response{Status: int(protocol.Closed)}, nil
 	}
@@ -66,11 +74,11 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 	}
 }
 
-// With 19 cheated members, 50 valid shares remain. With 30, exactly the 39 that must agree remain.
-func TestRoundSurvivesASelectiveDealerAndThirtyLostMembers(t *testing.T) {
-	t.Parallel()
-	skipIfShort(t)
-	for cheatedCount, isProven := range map[int]bool{19: false, 30: true} {
+// runSelectiveDealerRound returns a round whose key includes the dealer's deal. The coordinator replaces a deal whose shares a
+// starved replica does not serve in time. Nobody is cheated then, so the round is repeated on a new cluster.
+func runSelectiveDealerRound(t *testing.T, cheatedCount int) (*clustertest.Cluster, *selectiveDealer, control.RoundSummary) {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
 		cluster := clustertest.Start(t, clustertest.Options{MeterCount: clusterMeterCount})
 		dealer := &selectiveDealer{cheatedCount: cheatedCount, lostCount: 30, stored: make(chan struct{}), certified: make(chan struct{})}
 		for _, home := range cluster.Homes {
@@ -82,6 +90,20 @@ func TestRoundSurvivesASelectiveDealerAndThirtyLostMembers(t *testing.T) {
 		if summary.Outcome != control.Published || !summary.Slots[0].Released {
 			t.Errorf("with %d cheated members the summary is %+v, expected slot 0 to be released", cheatedCount, summary)
 		}
+		if !dealer.isDealReplaced.Load() {
+			return cluster, dealer, summary
+		}
+	}
+	t.Fatalf("the dealer's deal was replaced in all %d rounds", maxAttemptCount)
+	return nil, nil, control.RoundSummary{}
+}
+
+// With 19 cheated members, 50 valid shares remain. With 30, exactly the 39 that must agree remain.
+func TestRoundSurvivesASelectiveDealerAndThirtyLostMembers(t *testing.T) {
+	t.Parallel()
+	skipIfShort(t)
+	for cheatedCount, isProven := range map[int]bool{19: false, 30: true} {
+		cluster, dealer, summary := runSelectiveDealerRound(t, cheatedCount)
 		status, err := cluster.WaitForStatus(cluster.NewContext(), func(*control.Status) bool { return true })
 		cluster.Check(err)
 		fault := control.MeterFault{MeterID: dealer.home.Config.Credential.MeterID, Kind: control.FaultDisputedDeal, Round: summary.Round}
