@@ -67,6 +67,7 @@ The unrounded baseline included up to 20 ms of the batch's own queue, and three 
 
 Two cases remain. Over 64 fast handshakes in one batch lower a slow fleet's baseline until the burst ends. A replica that starts behind a standing queue takes that for its baseline until the queue drains,
 so handshakes of a second [count as delayed anyway](review-of-the-round-flow.md#the-last-changes-to-closing-redials-and-turns). The table predates that limit.
+From a replica's second round on, [the fleet's distance](bugs/distant-fleet-looked-congested.md) keeps both from deferring a slow fleet.
 
 ## Closing after the spread
 

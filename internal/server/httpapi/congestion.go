@@ -19,7 +19,8 @@ const (
 	// The network is congested after congestedHandshakeCount consecutive TCP handshakes that exceed the baseline by congestedQueueDelay.
 	congestedHandshakeCount = 32
 	congestedQueueDelay     = 250 * time.Millisecond
-	// A handshake of maxRoundTripTime is delayed whatever the baseline is. A replica that starts behind a full queue measures that queue as its baseline.
+	// A handshake of maxRoundTripTime is delayed whatever the baseline is, unless the [fleetDistance] explains it.
+	// A replica that starts behind a full queue measures that queue as its baseline.
 	maxRoundTripTime = time.Second
 	// minAdmissionRate connections per second are admitted even then. Arrivals up to this rate are assumed to build no queue.
 	minAdmissionRate = 250
@@ -35,6 +36,7 @@ const (
 type congestionDetector struct {
 	measureRoundTripTime func(net.Conn) time.Duration // see [sendqueue.MeasureRoundTripTime]
 	limiter              *rate.Limiter                // of admissions during congestion
+	distance             fleetDistance
 
 	mutex         sync.Mutex
 	arrivals      *rate.Limiter   // its missing tokens are the arrivals above minAdmissionRate
@@ -49,26 +51,30 @@ func newCongestionDetector() *congestionDetector {
 		measureRoundTripTime: sendqueue.MeasureRoundTripTime,
 		limiter:              rate.NewLimiter(minAdmissionRate, minAdmissionRate/10+1),
 		arrivals:             rate.NewLimiter(minAdmissionRate, maxExcessCount),
+		distance: fleetDistance{
+			measureMinRoundTripTime: func(conn net.Conn) time.Duration { return sendqueue.MeasurePath(conn).MinRoundTripTime },
+			batch:                   map[int]time.Duration{},
+		},
 	}
 }
 
-// recordHandshake reports whether a queue has delayed this handshake and those before it.
+// recordHandshake reports whether a queue has delayed this handshake and those before it. distance is the [fleetDistance].
 //
 // A batch that precedes the queue replaces the baseline, so a burst is compared with its own first handshakes, and not with the
 // health checks before it. Later batches can only lower the baseline, which corrects one that a flood or an existing queue has raised.
-func (d *congestionDetector) recordHandshake(roundTripTime time.Duration) bool {
+func (d *congestionDetector) recordHandshake(roundTripTime, distance time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.arrivals.Allow()
 	if maxExcessCount-d.arrivals.Tokens() <= baselineSampleCount {
 		d.precedesQueue = true
 	}
-	if d.delayedCount++; roundTripTime < maxRoundTripTime && (d.precedesQueue || roundTripTime < d.baseline+congestedQueueDelay) {
+	isNearBaseline := roundTripTime < maxRoundTripTime && (d.precedesQueue || roundTripTime < d.baseline+congestedQueueDelay)
+	if d.delayedCount++; isNearBaseline || roundTripTime < distance+congestedQueueDelay {
 		d.delayedCount = 0
 	}
 	if d.samples = append(d.samples, roundTripTime); len(d.samples) == baselineSampleCount {
-		slices.Sort(d.samples)
-		if median := d.samples[baselineSampleCount/2].Truncate(baselineResolution); d.precedesQueue || median < d.baseline {
+		if median := computeBaseline(d.samples); d.precedesQueue || median < d.baseline {
 			d.baseline = median
 		}
 		d.samples, d.precedesQueue = d.samples[:0], false
@@ -76,11 +82,18 @@ func (d *congestionDetector) recordHandshake(roundTripTime time.Duration) bool {
 	return d.delayedCount >= congestedHandshakeCount
 }
 
+// computeBaseline sorts a batch of round trips, and returns its rounded median.
+func computeBaseline(batch []time.Duration) time.Duration {
+	slices.Sort(batch)
+	return batch[len(batch)/2].Truncate(baselineResolution)
+}
+
 // isCongested reports whether the network has no room for conn, which has just been accepted. It returns false during the uploads,
 // whose own transfers fill the queue.
 func (a *Admission) isCongested(conn net.Conn) bool {
 	d := a.congestion
-	if !d.recordHandshake(d.measureRoundTripTime(conn)) || a.isInPhase(protocol.PhaseUpload) || d.limiter.Allow() {
+	distance := d.distance.getRoundTripTime(a.getCursor().Round)
+	if !d.recordHandshake(d.measureRoundTripTime(conn), distance) || a.isInPhase(protocol.PhaseUpload) || d.limiter.Allow() {
 		return false
 	}
 	if a.isInPhase(protocol.PhaseCheckIn) {

@@ -29,7 +29,7 @@ func TestOnlyADelayOfAllHandshakesDefersConnections(t *testing.T) {
 			s.publishPhase(test.phase)
 			s.admission.publisher.Store(s.DirectivePublisher)
 			for range 2 * baselineSampleCount { // the start of the burst, before its queue
-				s.admission.congestion.recordHandshake(0)
+				s.admission.congestion.recordHandshake(0, 0)
 			}
 			s.admission.congestion.measureRoundTripTime = func(net.Conn) time.Duration {
 				if index++; test.fastInterval > 0 && index%test.fastInterval == 0 {

@@ -85,10 +85,11 @@ func (s *linkSamples) hasMissedOpening(cursor protocol.Cursor) bool {
 	return s.firstCursor.Round == cursor.Round && s.firstCursor.Phase != protocol.PhaseIdle
 }
 
-// SampleLink offers the call's connection to [Admission.MeasureLinks]. id names the meter that the caller has authenticated in round.
+// SampleLink offers the call's connection to [Admission.MeasureLinks] and the [fleetDistance]. id names the meter that the caller has authenticated in round.
 func (c *Call) SampleLink(round protocol.RoundID, id int) {
 	if conn := getMeterConn(c.request); conn != nil {
 		conn.admission.linkSamples.addConnection(round, id, conn.progress)
+		conn.admission.congestion.distance.addMeter(conn.admission.getCursor(), id, conn.progress.socket)
 	}
 }
 
