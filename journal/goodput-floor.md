@@ -75,6 +75,15 @@ Its queue holds seconds, and normally only the meters pass it. With `SHARED_QUEU
 The windows thus carry the uploads, but the bug is not closed. Packet counts in each collapse showed almost no upload: SYNs, their repeated answers and resets took 36 to 86% of the capacity, and handshakes that ended in 503 much of the rest.
 The last change removes those handshakes, but these runs show no clear gain from it. The meters that dial were not traced by state.
 
+Two tests keep these collapses in view, with the real sessions and a 200th of 300,000 meters in virtual time. Their queue holds 7 s, both kernels repeat their packets, and a meter is done after one TCP handshake
+and the packets of a deferral. No answer of the server costs less.
+
+| The shard's packets a second | 90,000 or 60,000 | 54,000 | 45,000 | 120,000 | 120,000, after 10 s of transfers at that rate |
+|---|---|---|---|---|---|
+| Time for which the queue exceeds 1 s | 0 | 80 s | 134 s | 0 | 66 s |
+
+A third test runs the real window behind a model of a policer and of Reno. At round trips of 0.5, 1 and 10 ms, 43, 15 and 10% of the packets are dropped. The window admits at least one transfer, and does not pace it.
+
 ## Limits
 
 - A fleet whose meters all lose 7% of their packets, or replicas whose paths all lose some, look congested. They get the floor and its search, which is about two thirds of the link.

@@ -64,10 +64,15 @@ class ThreeMachineCluster(Cluster):
             )
 
     def limit_links(self, arguments: argparse.Namespace) -> None:
-        size = int(arguments.queue_ms * arguments.rate_mbit * 125)
-        burst_size, queue_size = (size, 1600) if arguments.policer else (max(int(500 * arguments.rate_mbit), 3028), size)
-        qdisc = f"root tbf rate {arguments.rate_mbit}mbit burst {burst_size} limit {queue_size}"
-        for link in self.links.values():
+        elections = [record for record in self.list_log_records("leader elected") if record["group"] == "coordinator"]
+        leader_id = max(elections, key=lambda record: record["term"])["leader"]
+        for machine_id, link in self.links.items():
+            rate_mbit, queue_ms = arguments.rate_mbit, arguments.queue_ms
+            if machine_id == leader_id and arguments.leader_link:
+                rate_mbit, queue_ms = arguments.leader_link
+            size = int(queue_ms * rate_mbit * 125)
+            burst_size, queue_size = (size, 1600) if arguments.policer else (max(int(500 * rate_mbit), 3028), size)
+            qdisc = f"root tbf rate {rate_mbit}mbit burst {burst_size} limit {queue_size}"
             run_shell(f"tc qdisc add dev inner {qdisc}; tc qdisc add dev outer {qdisc}", link)
 
     def measure_drop_fraction(self, device: str) -> float:
@@ -130,6 +135,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--meter-count", type=int, default=3000)
     parser.add_argument("--rate-mbit", type=float, default=40, help="of each link and direction")
     parser.add_argument("--queue-ms", type=float, default=100, help="size of each drop-tail queue, as time at that rate")
+    parser.add_argument("--leader-link", type=float, nargs=2, metavar=("RATE_MBIT", "QUEUE_MS"), help="for the coordinator's leader")
     parser.add_argument("--policer", action="store_true", help="use that size for the token bucket, and queue one packet")
     parser.add_argument("--limit-from", choices=("check_in", "certify"), default="certify", help="first rate-limited phase")
     parser.add_argument("--scenario-suffix", default="", help="TOML to append to the scenario, such as a links array")

@@ -84,3 +84,13 @@ func TestSampleOfAMemberThatHasLaggedIsNoReference(t *testing.T) {
 		leader.runLoad(8*time.Second, func() { applyFault(); w.requireNoDegradedMember() })
 	})
 }
+
+// This test passes only while its bug shows. A shard's replica fills the link of the coordinator's leader, whose answers to
+// its key holders then wait in that queue. No member of the coordinator is saturated. The counts are those of such a round.
+func TestKnownIssueQueueOfAnotherProcessDegradesTheLeader(t *testing.T) {
+	runScenario(t, 3, func(w *world, leader *machine, followers []*machine) {
+		w.runFor(time.Second)
+		reportClients := newClientFault(core.ClientCounts{TotalCount: 57, LossPermille: 2, BusyCount: 35})(leader)
+		followers[0].runLoadUntil("the former leader diverts its clients", 8*time.Second, reportClients, func() bool { return leader.process.status.DivertsClients })
+	})
+}
