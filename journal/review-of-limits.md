@@ -44,7 +44,7 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 
 | Row | Flaw in the argument | Fix | State |
 |---|---|---|---|
-| A learner's script or module is missing | It ends before it reads its input, so the readings are not the cause | Look whether it reads | [Fixed](bugs/missing-script-was-charged.md). A learner that refuses every request is open, and needs a marked request with synthetic readings |
+| A learner's script or module is missing | It ends before it reads its input, so the readings are not the cause | Look whether it reads | Open. That fix [leaked](bugs/missing-script-was-charged.md), since a learner can read other files of the home. It needs a marked request with synthetic readings |
 | Drift without seconds | With rows of two minutes, drift gives a step of three and a lost row one of four. Longer intervals were not affected | Accept that step | [Fixed](bugs/two-minute-drift-lost-hours.md). One minute is a limit |
 | A segment slows down after the charge | Only the last packet must follow the charge | [Charge before a key is disclosed](#a-link-that-slows-down-after-the-charge). That also spares most charges of absent meters | Open. It needs a wire version and a ledger format |
 | A rotation of the receipt key during the uploads | No stolen key need stay in use | The same late charge, since the refusal precedes the upload. The charge cannot be reused today, because the refused record has the encrypted counts | Open |

@@ -9,8 +9,8 @@ executable, and one whose program was removed after the start. The last also los
 A shortage of memory or processes does not count, because it can depend on the readings. The worker and the spooler accept a missing program.
 
 Reading the file's format instead would repeat the kernel's rules for interpreters and architectures. `ptrace` would stop the program before its first instruction, but the unit forbids it.
-Waiting for the exit status would catch `python3 missing.py`, but a learner may fail on empty input, or on files of the home. [A later fix](missing-script-was-charged.md) catches it.
+Waiting for the exit status would catch `python3 missing.py`, but a learner may fail on empty input, or on files of the home. [An attempt](missing-script-was-charged.md) showed that.
 
 **Cost.** One more `execve` per round. A script that logs its starts logged none of three such checks.
 
-**Tests.** `TestCheckStartFailsOnlyIfNoRequestCanSucceed`, `TestMeterStaysOutWhileItsLearnerCannotStart` and `TestOnlyAChildProcessAcceptsAMissingLearner`.
+**Tests.** `TestCheckStartFailsOnlyIfTheKernelRefusesTheProgram`, `TestMeterStaysOutWhileItsLearnerCannotStart` and `TestOnlyAChildProcessAcceptsAMissingLearner`.

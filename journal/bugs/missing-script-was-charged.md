@@ -1,22 +1,25 @@
-# A learner with a missing script or module spent the budget on zeros
+# The fix for a learner's missing script showed a home's files to the servers
 
-**Finder.** An independent reviewer of the limits. With `--learner 'python3 missing.py'`, a real meter was charged for an empty update.
+**The first bug.** An independent reviewer of the limits saw a real meter with `--learner 'python3 missing.py'` charged for an empty update. The fix ran the learner without a request,
+at the meter's start and before each check-in. If it ended with its input unread, the meter stayed out as `misconfigured`.
 
-**Cause.** The check before a round killed the program at once, so only the kernel could fail it. The rest was listed as a limit, because a crash on the home's readings must not show in the participation.
-But a program that has not read its input cannot have failed on the readings, and would fail alike on every request.
+**Found by** an independent tester of that fix.
 
-**Fix.** The check gives the program a pipe with one space, and keeps it open. A program that ends with that byte unread and without output is `misconfigured`. One that reads it is killed.
-A timeout, `SIGKILL` and `SIGTERM` prove nothing. The check may take `--training-time` at the meter's start and after a failure, and otherwise 0.5 s. Before a check-in its window has a fixed length.
-A window of the worker precedes it. The first version had none, so a learner that was stopped after a timeout could still hold a lock, and the next round would have shown that timeout.
+**How it showed.** A learner loaded the log of the home's charger before its request, which the manual of release 39375743 permits. Of three real meters, only the one without that file stayed out of both rounds.
+A meter first connected 0.8 s after its start with a log of one row, and 2.8 s with 2,000 rows. Under that release all three had receipts, and both times were 0.8 s.
+
+**Cause.** A learner is not sandboxed, so it can depend on the home before it reads its input. The manual promises that no server can tell a crash.
+
+**Fix.** The first fix is undone, because the leak is worse than the wasted budget, which `meter status` reports and `check-learner` prevents.
 
 | Option | Result, on paper |
 |---|---|
-| Wait for the exit on empty input | A working learner fails on that too |
-| Train on synthetic readings | It also finds a refused model name and a late import. But a working learner may fail on them, or store them as the home's, unless the protocol marks the request. It needs the task's bundle, and the whole training time before a check-in. This is the fix of the remaining open bug |
-| Look whether the input is read | Chosen. Until its first read, the program runs exactly as in a round, so no working learner is refused |
+| Tell authors to read the request first | Existing learners leak after the upgrade |
+| Give the check at the start a fixed length | The participation still leaks |
+| Hide the home's files from the check | The meter cannot tell them from scripts and modules, and every such learner would stay out |
+| A marked request with synthetic readings, for learners that declare support | No leak. It extends the protocol, and is the fix of the open bug |
 
-**Cost.** A meter with `--learner` checks in 1.2 s later, and starts later by its learner's time until the first read, at most `--training-time`. A learner that opens a file of the home before it reads its request, and fails on
-that file, now shows this by staying out. The time that it spends on that file also delays the meter's start. The manual says to read the request first.
+**Cost.** A learner with a missing script or module is charged again, which is an open bug. A meter with `--learner` checks in 1.2 s sooner than with the first fix.
 
-**Tests.** `TestOwnModelTrainsWithPythonLearner` has a real meter with a missing script, and `TestCheckStartFailsOnlyIfNoRequestCanSucceed` the other programs. Both fail without the fix.
-`TestLearnerCheckBeforeACheckInHasAFixedDuration` and `TestStoppedLearnerDoesNotFailTheNextCheck` cover the windows. The first test's crashing learner was `false`, and now reads its request before it exits.
+**Tests.** `TestCheckStartFailsOnlyIfTheKernelRefusesTheProgram` has such a learner, and the crashing learner of `TestOwnModelTrainsWithPythonLearner` again ends without reading.
+Both fail with the first fix. `TestKnownIssueLearnerThatAlwaysFailsPassesTheCheck` shows the open bug.

@@ -148,7 +148,7 @@ when drawn, keep the receipts in the state directory, and write the day-ahead fo
 			return err
 		}
 		if options.HasLearner = learnerCommand != nil; options.HasLearner {
-			options.CheckLearner = func(ctx context.Context) error { return external.CheckStart(ctx, learnerCommand) }
+			options.CheckLearner = func() error { return external.CheckStart(learnerCommand) }
 		}
 		options.Settings = daemon.Settings{ReadingsPath: readingsPath, SettingsID: worker.ComputeSettingsID(*readingsOptions)}
 		if err := setChildCommands(&options, hasSpooler); err != nil {

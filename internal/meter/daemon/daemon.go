@@ -43,8 +43,8 @@ type Options struct {
 	SpoolerCommand []string
 	// HasLearner means that the worker has a command with which it trains any model.
 	HasLearner bool
-	// CheckLearner, if not nil, is [external.CheckStart] for that command.
-	CheckLearner func(ctx context.Context) error
+	// CheckLearner, if not nil, returns an error if that command cannot start.
+	CheckLearner func() error
 	ForecastPath string
 	Settings     Settings
 	// RefreshInterval is how often the readings are checked and the forecast is brought up to date.
@@ -139,10 +139,10 @@ func runLocked(ctx context.Context, options *Options) error {
 	d := &daemon{Options: options, health: health, windows: &windows{process: process, reportWorker: health.reportWorker, ticks: ticker.C}}
 	d.windows.onRefresh = func() {
 		if spooler.replaceCrashedProcess(); d.hasLearnerError.Load() {
-			d.checkLearner(ctx, refreshTime/2) // the worker gets the rest of the window
+			d.checkLearner()
 		}
 	}
-	d.checkLearner(ctx, d.getTrainingTime())
+	d.checkLearner()
 	d.windows.reportTraining, d.windows.check = d.saveTraining, newSettingsCheck(options, health.reportSettings)
 	d.meter, err = meter.New(meter.Config{
 		Keys:         keys,

@@ -1,16 +1,10 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"blindcohort/internal/forecasting/models"
-	"blindcohort/internal/meter"
-	"blindcohort/internal/meter/external"
-	"blindcohort/internal/platform/ctxtime"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/policy"
 )
@@ -28,48 +22,19 @@ func (d *daemon) setBundle(task *policy.Task, bundle *protocol.Bundle) {
 	d.health.reportModel(d.checkModel())
 }
 
-func (d *daemon) getTrainingTime() time.Duration {
-	return cmp.Or(d.TrainingTime, meter.DefaultTrainingTime)
-}
-
-// checkLearner records whether the learner, if there is one, can start. Only a check that had the whole training time clears an
-// error without a result.
-func (d *daemon) checkLearner(ctx context.Context, timeout time.Duration) {
+// checkLearner records whether the learner, if there is one, can start.
+func (d *daemon) checkLearner() {
 	var err error
 	if d.CheckLearner != nil {
-		checking, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		err = d.CheckLearner(checking)
-	}
-	if errors.Is(err, external.ErrInconclusive) {
-		if timeout < d.getTrainingTime() || ctx.Err() != nil {
-			return
-		}
-		err = nil
+		err = d.CheckLearner()
 	}
 	d.hasLearnerError.Store(err != nil)
 	d.health.reportLearner(err)
 }
 
-// checkLearnerInWindow precedes a check-in, so its duration does not depend on what the learner does in it.
-func (d *daemon) checkLearnerInWindow(ctx context.Context) {
-	if d.CheckLearner == nil {
-		return
-	}
-	timeout := d.getTrainingTime()
-	if !d.hasLearnerError.Load() {
-		// The worker's window kills a learner that has exceeded its training time, whose locks could fail the check.
-		d.windows.refresh(ctx)
-		timeout = refreshTime
-	}
-	end := time.Now().Add(timeout + meter.StopMargin)
-	d.checkLearner(ctx, timeout)
-	_ = ctxtime.SleepUntil(context.WithoutCancel(ctx), end) // cannot fail
-}
-
 // isConfigured implements [meter.Config.IsConfigured].
 func (d *daemon) isConfigured(ctx context.Context) (isConfigured, isKnown bool) {
-	if d.checkLearnerInWindow(ctx); d.hasLearnerError.Load() || d.checkModel() != nil {
+	if d.checkLearner(); d.hasLearnerError.Load() || d.checkModel() != nil {
 		return false, true
 	}
 	isConfigured = d.windows.isConfigured(ctx)

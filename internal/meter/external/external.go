@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"blindcohort/internal/forecasting/readings"
+	"blindcohort/internal/platform/subprocess"
 	"blindcohort/learner"
 )
 
@@ -46,11 +48,31 @@ func ParseCommand(text string) ([]string, error) {
 	return words, err
 }
 
+// CheckStart returns an error if the kernel refuses to execute command, whatever the readings. The program gets no input, and is
+// killed as soon as it has started, because its result and its duration may depend on files of the home. Any process may call it.
+func CheckStart(command []string) error {
+	err := runConfined(0, func() error {
+		group, err := subprocess.NewGroup(command)
+		if err == nil {
+			group.Close()
+		}
+		return err
+	})
+	// A shortage may result from the worker's load, which depends on the readings.
+	if errno, _ := errors.AsType[syscall.Errno](err); errno == syscall.ENOMEM || errno.Temporary() {
+		return nil
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return fmt.Errorf("cannot execute --learner %s or its interpreter: %w", pathErr.Path, pathErr.Err)
+	}
+	return err
+}
+
 // Runner runs one learner at a time.
 type Runner struct {
 	// Command is the program and its arguments.
 	Command []string
-	// GroupID is the ID of the subprocess.Group that the learner joins. It must have no other running member.
+	// GroupID is the ID of the [subprocess.Group] that the learner joins. It must have no other running member.
 	GroupID int
 	// WaitsAfterInvalidResponse lets a learner with an invalid response run until it exits or the context is done.
 	WaitsAfterInvalidResponse bool

@@ -49,8 +49,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	}{
 		{flags: []string{"--learner", fmt.Sprintf("python3 '%s/learner.py'", examples), "--training-time", "10s"}},
 		{flags: []string{"--learner", "sleep 1000"}, problemCodes: "training_failed", errorText: "raise --training-time"},
-		{flags: []string{"--learner", "sh -c 'read -r request; exit 1'"}, problemCodes: "training_failed"},
-		{flags: []string{"--learner", "python3 missing.py", "--training-time", "10s"}, problemCodes: "misconfigured", errorText: "missing.py"},
+		{flags: []string{"--learner", "false"}, problemCodes: "training_failed"},
 		{problemCodes: "misconfigured"},
 	}
 	for index := range homes {
@@ -71,7 +70,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 	waitForHomes := s.StartHomes(ctx)
 	summary := s.WaitForSummary(ctx, round)
 	if waitForHomes(); summary.Outcome != control.Published || summary.ReceiptCount != len(s.Homes)+3 {
-		t.Fatalf("summary is %+v, expected a published round with the receipt of each meter whose learner starts", summary)
+		t.Fatalf("summary is %+v, expected a published round with the receipt of each meter that has a learner", summary)
 	}
 
 	var charge float64
@@ -80,7 +79,7 @@ func TestOwnModelTrainsWithPythonLearner(t *testing.T) {
 		status, codes := home.getStatus(ctx)
 		charge = max(charge, status.SpentEpsilon)
 		expectedOutcome, expectedCharge := meter.OutcomeReceipted, charge
-		if home.problemCodes == "misconfigured" {
+		if home.flags == nil {
 			expectedOutcome, expectedCharge = meter.OutcomeMisconfigured, 0
 		}
 		if codes != home.problemCodes || !strings.Contains(fmt.Sprint(status.Problems), home.errorText) ||
