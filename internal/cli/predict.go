@@ -15,7 +15,7 @@ func newPredictCommand() *cobra.Command {
 		Use:   "predict --backup FILE --readings FILE",
 		Short: "Print the forecast that a meter would make",
 		Long: `Print the forecast that a meter would make from the models of a backup and one home's readings, as the CSV of
-docs/meter.md. A backup holds no weather, so pass --weather if the operator publishes it.`,
+docs/meter.md. It does not use the weather in the backup, so pass --weather if the operator publishes it.`,
 		Example: `  blindcohort predict --backup models.backup --readings home.csv --weather weather.csv --time-zone Europe/Berlin`,
 		Args:    cobra.NoArgs,
 	}

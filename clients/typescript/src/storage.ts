@@ -148,6 +148,7 @@ export class Storage {
     for (const name of readdirSync(directory))
       if (name.startsWith(WRITER_PREFIX) && join(directory, name) !== writerDirectory)
         rmSync(join(directory, name), { recursive: true, force: true, maxRetries: 3 });
+    syncDirectory(directory); // an earlier caller may have renamed a charge without syncing it
     return new Storage(directory, Storage.open(directory).state, writerDirectory);
   }
 
@@ -241,12 +242,16 @@ export class Storage {
     } finally {
       rmSync(temporaryPath, { force: true });
     }
-    const descriptor = openSync(this.directory, "r");
-    try {
-      fsyncSync(descriptor);
-    } finally {
-      closeSync(descriptor);
-    }
+    syncDirectory(this.directory);
+  }
+}
+
+function syncDirectory(directory: string): void {
+  const descriptor = openSync(directory, "r");
+  try {
+    fsyncSync(descriptor);
+  } finally {
+    closeSync(descriptor);
   }
 }
 

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import fs, { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { join } from "node:path";
 import { test } from "node:test";
 import { readUpdate, runContribute } from "../src/commands.js";
@@ -74,6 +75,19 @@ for (const heldPrefix of ["/task/", `/announcement/${round}/${Phase.checkIn}`, `
     assert.equal(Storage.open(directory).state.taskChargeCount, 1);
     assert.deepEqual(readdirSync(directory), ["state", "trust"]);
   });
+
+test("a takeover syncs the state that an earlier process has only renamed", (t) => {
+  const directory = createStateDirectory(t);
+  const syncedInodes: number[] = [];
+  t.mock.method(fs, "fsyncSync", (descriptor: number) => syncedInodes.push(fs.fstatSync(descriptor).ino));
+  syncBuiltinESMExports();
+  t.after(() => {
+    t.mock.restoreAll();
+    syncBuiltinESMExports();
+  });
+  Storage.takeOver(directory).close();
+  assert.deepEqual(syncedInodes, [fs.statSync(directory).ino]);
+});
 
 test("an update file may start with a byte order mark", (t) => {
   const path = join(createStateDirectory(t), "update.json");
