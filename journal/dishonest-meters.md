@@ -139,6 +139,7 @@ With the rounding's bound, four deviations and the floor of 0.4, an honest task 
 | Purity before; after | 0.885; 0.861 | 0.883; 0.886 | 0.857; 0.857 | 0.897; 0.892 |
 
 After fine-tuning, London and the Swiss homes are within 0.0001 of their earlier errors, and Sydney, Vancouver and Fontana are 0.2, 0.1 and 0.9% better. The encrypted `learned.toml` was not run.
+These runs precede the rule that [only a round with a norm above 1](bugs/influence-limit-slowed-honest-groups.md) is limited.
 
 ## Mistakes
 

@@ -2,6 +2,7 @@ package optimizer
 
 import (
 	"math"
+	"slices"
 
 	"blindcohort/internal/learning/rotation"
 )
@@ -9,7 +10,10 @@ import (
 // A valid upload can add about ten clip norms to every slot, which dominates the mean of a small one. Such a mean has a larger
 // norm than its noise and the other slots explain. journal/dishonest-meters.md says where the constants come from.
 const (
-	// A slot has its full influence up to the larger of minNormLimit and medianNormFactor times the norm of the median meter's slot.
+	// maxHonestNorm is the norm of a mean of equal honest uploads. A small group that is unlike the others comes near it, so only a
+	// round in which a slot exceeds it is limited.
+	maxHonestNorm = 1
+	// A slot then has its full influence up to the larger of minNormLimit and medianNormFactor times the norm of the median meter's slot.
 	minNormLimit, medianNormFactor = 0.4, 1.25
 	// maxRoundingShare is the most variance that the rounding of an upload adds, as a fraction of that of the privacy noise.
 	maxRoundingShare = 0.19
@@ -33,6 +37,9 @@ func (s *State) estimateSquaredNorm(mean []float32, size float64, m Mechanism) f
 // computeInfluences returns a factor in (0, 1] for each slot. Above the limit, it falls with the slot's squared norm, so
 // a larger dishonest sum has less effect.
 func computeInfluences(squaredNorms []float64, metrics []SlotMetrics) []float64 {
+	if slices.Max(squaredNorms) <= maxHonestNorm*maxHonestNorm {
+		return slices.Repeat([]float64{1}, len(squaredNorms))
+	}
 	limit := max(minNormLimit*minNormLimit, medianNormFactor*medianNormFactor*findWeightedMedian(squaredNorms, metrics))
 	influences := make([]float64, len(squaredNorms))
 	for index, squaredNorm := range squaredNorms {

@@ -80,3 +80,20 @@ func TestNoiseAloneLimitsNoSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestHonestSmallGroupsThatDifferAreNotLimited(t *testing.T) {
+	t.Parallel()
+	limited, unlimited := newGroupPhaseState(), newGroupPhaseState()
+	r := limited.GetRecipe()
+	for round := uint32(1); round <= 8; round++ {
+		totals := newTotals(r, round, 0.1, 0)
+		for slot := 4; slot < len(slotSizes); slot++ {
+			totals[slot] = newUniformTotal(r, round, slotSizes[slot], float32(-0.95/math.Sqrt(float64(r.WeightCount))))
+		}
+		limited.Apply(round, totals, mechanism)
+		unlimited.Apply(round, totals, Mechanism{ClipNorm: clipNorm, NoiseDeviation: 1e6}) // explains every norm
+	}
+	if !slices.EqualFunc(limited.CopyModels().Models, unlimited.CopyModels().Models, slices.Equal) {
+		t.Error("the models differ from those without a limit")
+	}
+}
