@@ -40,3 +40,7 @@ On one machine, 3,000 meters all got receipts with 10% of their packets lost. Wi
 The probable cause is that batches become rarer only when the inbound window is saturated.
 
 The limit of 256 rounds of evidence was not reached, because that run was stopped after 60 rounds.
+
+## The repetition
+
+Does the round of 800,000 with a degraded server complete with the fix for [the backoff](bugs/refusing-replica-resets-the-backoff.md), and have the other fixes slowed the reference round? Three servers and 24 load machines answer both.
