@@ -217,3 +217,42 @@ func TestResentRowsAroundTheRepeatedHourChangeNoHour(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralResendsAroundTheRepeatedHourChangeNoHour(t *testing.T) {
+	t.Parallel()
+	zone, err := time.LoadLocation("Europe/Berlin")
+	requireNoError(t, err)
+	computeRisingValue := func(hours float64) float64 { return (hours + 7) * (hours + 7) / 50 }
+	for _, c := range []struct {
+		options      readings.Options
+		computeValue func(float64) float64
+	}{
+		{readings.Options{TimeZone: zone}, computeRisingValue},
+		{readings.Options{TimeZone: zone}, func(float64) float64 { return 0.5 }},
+		{readings.Options{TimeZone: zone, Timestamps: readings.IntervalEnd}, computeRisingValue},
+		{readings.Options{TimeZone: zone, Values: readings.Cumulative}, computeRisingValue},
+	} {
+		rows := listClockChangeRows(t, "Europe/Berlin", time.October, wallClockLayout, 30*time.Minute, c.computeValue)
+		loadHours := func(parts ...[]string) string {
+			input := strings.NewReader(readingsHeader + strings.Join(slices.Concat(parts...), ""))
+			loaded, err := readings.ReadWindow(t.Context(), input, c.options, time.Date(2022, time.November, 1, 0, 0, 0, 0, zone), readings.Tail{})
+			requireNoError(t, err)
+			return fmt.Sprint(loaded.Hourly.KWh)
+		}
+		expected := loadHours(rows)
+		for start := 9; start < 14; start++ { // The rows 10 to 13 are in the repeated hour.
+			for middle := start + 1; middle < 16; middle++ {
+				for end := middle + 1; end <= 16; end++ {
+					for name, actual := range map[string]string{
+						"an interrupted resend": loadHours(rows[:end], rows[start:middle], rows[start:]),
+						"a resend after a copy": loadHours(rows[:middle], rows[middle-1:end], rows[start:]),
+					} {
+						if actual != expected {
+							t.Errorf("with %+v and %s at the rows %d, %d and %d, the hours are %s, expected %s", c.options, name, start, middle, end, actual, expected)
+						}
+					}
+				}
+			}
+		}
+	}
+}
