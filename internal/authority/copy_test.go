@@ -128,6 +128,22 @@ func TestRecoveryAdmitsTheCopysEnrollmentsUnlessTheyHaveOutgrownThePolicy(t *tes
 	}
 }
 
+// The copy has left the recovered task's number unused, so that task draws none of its later keys, and only their list number excludes them.
+func TestRecoveryAdmitsEnrollmentsThatOutgrewOnlyTheCopysPolicy(t *testing.T) {
+	original := newRegistry(t)
+	mustSucceed(original.Enroll(newRequests(0, populationLimit)))
+	startTask(original)
+	older := openCopy(t, original)
+	published := mustSucceed(original.StartTask(newLargerPolicy(), TaskOptions{Budget: BudgetRaise}))
+	credential := mustSucceed(older.Enroll(newRequests(populationLimit, 200)))[0]
+	mustSucceed(older.RecoverTask(published, false))
+	task := mustSucceed(older.GetCurrentTask())
+	releasedtest.Check(t, errors.Join(protocol.CheckTaskPublication(published, task), task.CheckEnrollment(&credential)))
+	if task.Policy.Seed == published.Policy.Seed {
+		t.Error("the recovered task has the published seed, expected a new one")
+	}
+}
+
 func TestCopyRevokesANameUnderAnUnpublishedKeyring(t *testing.T) {
 	for _, lostNames := range [][]string{{"other"}, {"operator"}, {"operator", "other", "operator"}} {
 		synctest.Test(t, func(t *testing.T) {

@@ -15,3 +15,4 @@ Comparing the counts of enrollments was rejected, because equal counts do not sh
 **Open.** Until that task is published, the credentials are eligible under the running one, because the copy's files equal those of a current directory. A fleet that has outgrown the policy keeps the seed until its own task is signed.
 
 **Tests.** `TestRecoveryReplacesASeedThatMayPrecedeTheCopysKeys` and `TestKnownIssueCopyEnrollsKeysAfterTheirSeed`.
+The new condition also held in the only case that tested the older one, for excluded meters. A reviewer removed that one without a failure, and added `TestRecoveryAdmitsEnrollmentsThatOutgrewOnlyTheCopysPolicy`.
