@@ -108,7 +108,7 @@ func (g Group) StartMeasurement(ctx context.Context, request *MeasurementRequest
 	return g.postChange(ctx, request, RouteMeasure)
 }
 
-// GetPublicData returns the published weather, or before the first task the queued one. It is empty if there is none.
+// GetPublicData returns the weather of the next round: the queued one, or else the published one. It is empty if there is none.
 func (g Group) GetPublicData(ctx context.Context) ([]byte, error) {
 	data, err := fetch[[]byte](ctx, g, RoutePublicData)
 	if err != nil {

@@ -134,8 +134,5 @@ func (s *Service) serveMeasure(ctx context.Context, call *httpapi.Call, _ *State
 }
 
 func (s *Service) servePublicData(_ context.Context, call *httpapi.Call, state *State) error {
-	if state.task == nil { // the first task publishes what is queued
-		return call.WriteJSON(state.getNewestWeather())
-	}
-	return call.WriteJSON(state.bundle.PublicData)
+	return call.WriteJSON(state.getNewestWeather())
 }

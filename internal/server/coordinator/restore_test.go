@@ -68,3 +68,13 @@ func TestWeatherThatPrecedesTheFirstTaskCanBeRead(t *testing.T) {
 		t.Errorf("the weather has %d bytes and the error %v, expected the queued days", len(actual), err)
 	}
 }
+
+// A restore that was refused for lack of weather follows `operator weather` at once, or while a round is open.
+func TestQueuedWeatherOfARunningTaskCanBeRead(t *testing.T) {
+	t.Parallel()
+	f, _ := newTrainedFixture(t)
+	requireNoError(f.MergeWeather(t.Context(), encodeWeatherDays(1, 30)))
+	if actual, err := f.GetPublicData(t.Context()); err != nil || !bytes.Equal(actual, encodeWeatherDays(1, 30)) {
+		t.Errorf("the weather has %d bytes and the error %v, expected the queued days", len(actual), err)
+	}
+}
