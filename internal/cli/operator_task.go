@@ -61,9 +61,7 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		change := &control.TaskChange{Task: *task, DiscardModels: *discardModels, TrainsFurther: *trainsFurther, DiscardsCentroids: *discardsCentroids}
 		switch {
 		case *backupPath != "":
-			if change.Backup, err = operator.LoadBackup(*backupPath); err == nil && !*allowsNoWeather {
-				err = client.CheckRestoredWeather(ctx, change.Backup)
-			}
+			change.Backup, err = operator.LoadBackup(*backupPath)
 		case command.Flags().Changed("initial-models"):
 			err = operator.LoadInitialModels(change, *modelsPath)
 		case command.Flags().Changed("initial-weights"):
@@ -74,7 +72,8 @@ Without a leader, a revocation therefore needs --force-keyring.`,
 		if err != nil {
 			return err
 		}
-		err = client.PublishTask(ctx, change, *forceKeyring, func(subject string, problem error) {
+		options := operator.PublishOptions{ForcesKeyring: *forceKeyring, AllowsNoWeather: *allowsNoWeather}
+		err = client.PublishTask(ctx, change, options, func(subject string, problem error) {
 			command.PrintErrf("Warning: %s: %v.\n", subject, problem)
 		})
 		if err == nil {

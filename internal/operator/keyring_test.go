@@ -40,7 +40,7 @@ func TestForcedKeyringKeepsTrustFilePermissionsAndLink(t *testing.T) {
 	client, keyring := newUnreachableClient(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(string, error) {}); !errors.Is(err, context.Canceled) {
+	if err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, PublishOptions{ForcesKeyring: true}, func(string, error) {}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected the cancellation", err)
 	}
 	trust, err := identity.LoadTrust("shared.pem")
@@ -82,7 +82,7 @@ func TestUnconfirmedTaskChangesTheTrustFileOnlyIfForced(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			startTime := time.Now()
-			err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, isForced, func(address string, _ error) {
+			err := client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, PublishOptions{ForcesKeyring: isForced}, func(address string, _ error) {
 				if elapsed := time.Since(startTime); !isForced || elapsed > 2*keyringTimeout {
 					t.Errorf("with isForced %t, the keyring was sent to %s until %v", isForced, address, elapsed)
 				}

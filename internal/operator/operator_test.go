@@ -41,7 +41,7 @@ func TestClientReadsAFIFOOnceAndKeepsIt(t *testing.T) {
 		client, err := Connect(settings)
 		if err == nil {
 			client.control = original.control
-			err = client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, true, func(subject string, problem error) { warnings[subject] = problem })
+			err = client.PublishTask(ctx, &control.TaskChange{Task: policy.Task{Keyring: *keyring}}, PublishOptions{ForcesKeyring: true}, func(subject string, problem error) { warnings[subject] = problem })
 		}
 		result <- err
 	}()

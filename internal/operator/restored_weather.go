@@ -8,6 +8,7 @@ import (
 	"blindcohort/internal/forecasting/features"
 	"blindcohort/internal/forecasting/models"
 	"blindcohort/internal/learning/centroids"
+	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/control"
 )
 
@@ -18,9 +19,9 @@ const (
 	minWeatherDayCount = 30
 )
 
-// CheckRestoredWeather returns an error if the groups of backup need weather that neither it nor the cluster has. The backups of
+// checkRestoredWeather returns an error if the groups of backup need weather that neither it nor the cluster has. The backups of
 // earlier releases have none.
-func (c *Client) CheckRestoredWeather(ctx context.Context, backup *control.Backup) error {
+func (c *Client) checkRestoredWeather(ctx context.Context, backup *control.Backup) error {
 	if len(backup.PublicData) > 0 || !models.IsForecaster(backup.Optimizer.GetRecipe().Name) {
 		return nil
 	}
@@ -42,11 +43,11 @@ func (c *Client) checkGroupWeather(ctx context.Context, groups []centroids.Centr
 		publicData, err = coordinator.GetPublicData(ctx)
 		return err
 	}); err != nil {
-		return fmt.Errorf("read the cluster's weather, which --allow-no-weather skips: %w", err)
+		return fmt.Errorf("read the cluster's weather: %w", err)
 	}
 	if days := control.NewWeatherStatus(publicData); days != nil && days.DayCount >= minWeatherDayCount {
 		return nil
 	}
-	return fmt.Errorf("the backup has no weather and the cluster under %d days, so training would merge the groups that differ in their response to cold: "+
+	return protocol.Errorf(protocol.Conflict, "the backup has no weather and the cluster under %d days, so training would merge the groups that differ in their response to cold: "+
 		"publish the last year with `blindcohort operator weather WEATHER_FILE` first, or pass --allow-no-weather if they were trained without", minWeatherDayCount)
 }

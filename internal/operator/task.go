@@ -12,14 +12,27 @@ import (
 
 const forceKeyringHint = "--force-keyring applies the task's revocations of certificates and receipt keys anyway"
 
+// PublishOptions overrides the safeguards of [Client.PublishTask].
+type PublishOptions struct {
+	// ForcesKeyring distributes the keyring even if the task is not committed.
+	ForcesKeyring bool
+	// AllowsNoWeather restores a backup whose groups need weather that neither it nor the cluster has.
+	AllowsNoWeather bool
+}
+
 // PublishTask commits change, and only then distributes its keyring, which cannot be withdrawn. A breached leader can
-// refuse that commit to prevent its own revocation, so with forcesKeyring the keyring comes first.
+// refuse that commit to prevent its own revocation, so with options.ForcesKeyring the keyring comes first.
 // It calls warn for each problem that does not keep the task from taking effect.
-func (c *Client) PublishTask(ctx context.Context, change *control.TaskChange, forcesKeyring bool, warn func(subject string, problem error)) error {
+func (c *Client) PublishTask(ctx context.Context, change *control.TaskChange, options PublishOptions, warn func(subject string, problem error)) error {
 	keyring := &change.Task.Keyring
-	checkClock := sync.OnceValue(func() error { return c.checkSigningTime(ctx, &change.Task, warn) })
+	checkChange := sync.OnceValue(func() error {
+		if err := c.checkSigningTime(ctx, &change.Task, warn); err != nil || change.Backup == nil || options.AllowsNoWeather {
+			return err
+		}
+		return c.checkRestoredWeather(ctx, change.Backup)
+	})
 	commitChange := func() error {
-		if err := checkClock(); err != nil {
+		if err := checkChange(); err != nil {
 			return err
 		}
 		return c.commitTask(ctx, change)
@@ -30,7 +43,7 @@ func (c *Client) PublishTask(ctx context.Context, change *control.TaskChange, fo
 		return err
 	case keyring.Sequence == 0:
 		return commitChange()
-	case forcesKeyring:
+	case options.ForcesKeyring:
 		err = c.checkReplicaTasks(ctx, &change.Task)
 	default:
 		if err = commitChange(); protocol.IsFinal(err) {
@@ -51,7 +64,7 @@ func (c *Client) PublishTask(ctx context.Context, change *control.TaskChange, fo
 	if err = c.distributeKeyring(ctx, keyring, warn); err == nil {
 		err = commitChange() // a leader that is now revoked may have confirmed the first commit and discarded it
 	}
-	if err != nil && (forcesKeyring || !protocol.IsFinal(err) || !c.hasAcceptedTask(ctx, &change.Task)) {
+	if err != nil && (options.ForcesKeyring || !protocol.IsFinal(err) || !c.hasAcceptedTask(ctx, &change.Task)) {
 		return fmt.Errorf("%w; keyring %d was already sent to the replicas, and stays in effect", err, keyring.Sequence)
 	}
 	return nil
