@@ -7,7 +7,7 @@ A window of 60 s and an outage of 130 s repeated it. With the servers also off, 
 **Cause.** The round's clock excluded only the outages that servers see in each other. Every rule that waits for absent meters ends with the window, so the window's end sealed the round
 while no key holder was reachable. That breaks the promise that a round below quorum waits, and gains no time, because the next steps need those key holders.
 
-**Fix.** During the uploads, the time in which fewer than 60 key holders poll the coordinator is an outage: the window pauses, and the phase is then held for the meters' backoff. That time still counts toward
+**Fix.** During the uploads, the time in which fewer than 60 key holders [poll the coordinator](busy-key-holders-held-the-uploads.md) is an outage: the window pauses, and the phase is then held for the meters' backoff. That time still counts toward
 `round-timeout`, so a committee that is lost for good ends its round. `status` names the key holders meanwhile.
 
 | Option | Result |

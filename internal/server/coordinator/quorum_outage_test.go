@@ -63,3 +63,21 @@ func TestLateFirstPollsOfTheKeyHoldersHoldNoUploads(t *testing.T) {
 	})
 	checkUploadsClose(t, next, actual, 7)
 }
+
+// 4% of the roster have dropped out. The key holders are present only for the first 3 s of each period.
+func TestIntermittentQuorumDoesNotStallTheUploads(t *testing.T) {
+	healthy, absent := pollPresentMembers(lattice.CommitteeSize), pollPresentMembers(0)
+	for periodSeconds, maxSeconds := range map[float64]float64{11: 12, 16: 12, 25: 700} {
+		next, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+			if observed.shards.receiptCount, observed.members = countArrivals(seconds, 1, 960), healthy; math.Mod(seconds, periodSeconds) >= 3 {
+				observed.members = absent
+			}
+			if periodSeconds > protocol.MaxRetryGap.Seconds() && seconds < 30 { // so that an outage precedes the quiet period
+				observed.shards.receiptCount = countArrivals(seconds, 30, 960)
+			}
+		})
+		if _, isClosed := next.(*closeUpload); !isClosed || actual > maxSeconds {
+			t.Errorf("with a period of %g s, the command is %T after %g s, expected closeUpload within %g s", periodSeconds, next, actual, maxSeconds)
+		}
+	}
+}
