@@ -12,4 +12,4 @@
 
 **Test.** `TestTornFirstLineCostsOnlyItsOwnHour` and `TestMessageBetweenRowsIsNoHeader`.
 
-**Cost.** A whole first row is skipped if it is the last one with a day, a month or an hour of one digit at the start of the line.
+**Cost.** A whole first row is skipped if it is the last one with a day, a month or an hour of one digit at the start of the line, unless [9 is followed by 10](whole-first-row-counted-as-torn.md).

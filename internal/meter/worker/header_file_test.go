@@ -51,6 +51,21 @@ func TestTornFirstLineCostsOnlyItsOwnHour(t *testing.T) {
 	}
 }
 
+func TestLastRowOfTheNinthIsNotTorn(t *testing.T) {
+	t.Parallel()
+	var rows []string
+	for _, r := range listReadings(time.Date(2022, time.May, 1, 0, 0, 0, 0, time.UTC), time.Date(2022, time.May, 27, 0, 0, 0, 0, time.UTC), time.Hour) {
+		rows = append(rows, r.Start.Format("2.1.2006 15:04")+",1\n")
+	}
+	for day, tornSize := range map[int]int{9: 0, 19: 1} {
+		f, index := newHomeFixture(t), day*24-1
+		f.selectZone("UTC")
+		f.replaceRows(readingsHeader, rows[:index])
+		f.replaceRows(rows[index][tornSize:], rows[index+1:])
+		f.expectHours(len(rows) - tornSize)
+	}
+}
+
 func TestMessageBetweenRowsIsNoHeader(t *testing.T) {
 	t.Parallel()
 	f, rows := newHomeFixture(t), listRows(3, 15*time.Minute, formatQuarterHour)
