@@ -40,6 +40,8 @@ On one machine, 3,000 meters all got receipts with 10% of their packets lost. Wi
 The probable cause is that batches become rarer only when the inbound window is saturated.
 
 The limit of 256 rounds of evidence was not reached, because that run was stopped after 60 rounds.
+An independent tester later ran 262 rounds of 320 meters. `receipt verify` proved a receipt of each of the last 256, and reported the other six as published but no longer kept.
+The answers were the same after a power cut of all servers, after one replacement in each group, and after the other replicas had lost their disks in turn.
 
 ## The repetition
 
