@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"blindcohort/internal/protocol/control"
@@ -22,9 +23,7 @@ func (m *monitor) findLastFailureTime(shardCount int) (failureTime time.Time) {
 			if report.grace == 0 {
 				lastTime = lastTime.Add(-time.Duration(report.uptime * float64(time.Second)))
 			}
-			if lastTime.After(failureTime) {
-				failureTime = lastTime
-			}
+			failureTime = slices.MaxFunc([]time.Time{failureTime, lastTime, report.failureTime}, time.Time.Compare)
 		}
 	}
 	return failureTime

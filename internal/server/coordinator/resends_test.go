@@ -41,3 +41,22 @@ func TestTransfersThatAFailureHasRestartedGetAWholeWindow(t *testing.T) {
 		})
 	}
 }
+
+// The replica's process keeps running, so its uptime does not show the failure. The other values equal those of the last test.
+func TestFailureOfAReplicaCountsAfterItReturns(t *testing.T) {
+	const failureSeconds = 190
+	for returnSeconds, expected := range map[float64]float64{192: 325, 230: 515, 400: 515} {
+		group, replicas := control.FormatShardGroup(0), make([]monitoredReplica, 1)
+		m := &monitor{groups: map[string]*monitoredGroup{group: {replicas: replicas}}}
+		next, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
+			status, err := control.ReplicaStatus{Group: group, IsServing: true, UptimeSeconds: 1000 + seconds}, error(nil)
+			if seconds >= failureSeconds && seconds < returnSeconds {
+				err = context.DeadlineExceeded
+			}
+			replicas[0].setStatus(observed.now, newMemberStatus(group, replica.Member{}, &status, err))
+			observed.shardFailureTime, observed.shards.receiptCount = m.findLastFailureTime(1), countArrivals(seconds, 5, 800)
+			observed.shards.pending = pendingCounts{uploadCount: 200, chargedCount: 200}
+		})
+		checkUploadsClose(t, next, actual, expected)
+	}
+}
