@@ -46,3 +46,10 @@ The answers were the same after a power cut of all servers, after one replacemen
 ## The repetition
 
 Does the round of 800,000 with a degraded server complete with the fix for [the backoff](bugs/refusing-replica-resets-the-backoff.md), and have the other fixes slowed the reference round? Three servers and 24 load machines answer both.
+
+**The network still saturates, and now recovers by itself.** In one run of commit 82c7a578, one server's disk fell to 3 MiB/s at a tenth of the receipts. Near the end of the uploads, the other two stopped answering for most of five minutes.
+The round was published after 762 s, of which `attest` took 271, without cutting off the degraded server. It had 725,699 receipts of 800,000, against 770,892 before. The simulator had not reported four minutes later, so the totals and the number of
+charged meters without a receipt are unknown.
+
+The reference round with its killed server is no slower. Commit 82c7a578 took 20.5, 19.0 and 20.1 s, in alternation with 21.5, 19.5 and 26.3 s for c4c58164, all with exact totals.
+They left 0, 2 and 8 eligible meters charged without a receipt, against 0, 1 and 0. The first three machines were the servers, whatever their hosts' load.

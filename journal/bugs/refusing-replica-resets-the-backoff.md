@@ -22,7 +22,7 @@ The round stayed in `attest` for over seven minutes, and was published after abo
 | The same after 200 s, if its resets pass the queue | 2,664 | 2,724 |
 
 The last two rows are single runs on shared cores. That network is too weak for either build to finish its check-in, and the coordinator's traffic bypasses its queue.
-**The round of 800,000 was not repeated with the fix.** Its network would still saturate at first, which remains a known issue.
+[With the fix](../large-rosters-under-faults.md#the-repetition), the round of 800,000 recovered by itself, but **its network was still saturated for five minutes.** That remains a known issue.
 
 **Cost.** With two silent replicas and a refusing one, an uncharged meter returns as late as after a silent outage of all three. A meter of a large fleet whose shard has moved silently misses that check if it draws a silent replica of the coordinator, and repeats it two minutes later or after its backoff.
 
