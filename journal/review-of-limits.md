@@ -58,7 +58,7 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | Outages of over four months | The mean gaps are equal, but each home knows its own | Upload the share of such homes and refuse the result, or let those homes upload zeros | Fixed for [`forecast`](bugs/uncertain-demand-was-printed.md) and [`groups`](bugs/groups-printed-biased-figures.md), by a more cautious refusal that needs only the mean gaps |
 | A rotation after the only pass of the repeated hour | Each file alone is ambiguous, but the meter has read both, and stores the last rows | Apply the rule for a single pass to the joined rows, and void the stored hour | [Fixed](bugs/rotation-after-the-only-pass.md) |
 | An outdated copy enrolls chosen keys | The copy lacks the task's number, but has the time, and a policy states when it was signed | A credential that is eligible only under policies signed after its enrollment | Open. It needs a format of the credential |
-| A first row that ends at a clock change | The cases need not be separated, because a missing hour is wrong in neither | Omit a first row without a predecessor. That costs one hour per meter, or nearly none if it applies only at the transitions of the time zone database | Open |
+| A first row that ends at a clock change | The cases need not be separated, because a missing hour is wrong in neither | Omit a first row without a predecessor. That costs one hour per meter, or nearly none if it applies only at the transitions of the time zone database | [Fixed](bugs/first-row-at-a-clock-change.md) |
 
 ### Further limits that hold
 

@@ -15,4 +15,4 @@ A row on the hour that follows an outage with a change of the offset is skipped,
 
 **Cost.** One right hour is missing if the outage took the second pass instead, or if that was rotated away unread.
 
-**Limit.** Without a zone, nothing shows the offset before a meter's very first row: `TestKnownIssueFirstRowThatEndsAtAClockChangeKeepsItsOffset`.
+A meter's very first row needed [another fix](first-row-at-a-clock-change.md).

@@ -225,22 +225,16 @@ func (r *intervalRows) addSegments(ch *channel) error {
 		if index%cancellationStride == 0 && r.checkCanceled() != nil {
 			return r.checkCanceled()
 		}
-		s, previous := &ch.samples[index], ch.rowBeforeOutage
-		if index > 0 {
-			previous = &ch.samples[index-1]
-		}
-		if !ch.isSparse && !ch.isUnused && r.hidesClockChange(previous, s) {
-			r.addWarning(WarningIgnoredData, s.line, "the clocks have changed since the previous row, so this row's hour is unknown; pass --time-zone")
+		s := &ch.samples[index]
+		offsetMinutes, isOffsetKnown := r.findStartOffset(ch, index)
+		if !isOffsetKnown {
+			if !r.isGrowing || r.findPreviousRow(ch, index) != nil { // After a trim, the history has the hour of the first row.
+				r.addWarning(WarningIgnoredData, s.line, "the clocks may have changed at this row's end, so its hour is unknown; pass --time-zone")
+			}
 			continue
 		}
 		second, length, status := r.measureRow(ch, index, hasRow)
-		g, interval := segment{r.buildSpan(second, length), s.value, s.line, s.offsetMinutes}, int64(s.intervalMinutes)*60
-		// An interval that ends at a daylight-saving transition starts with the earlier offset.
-		if r.direction < 0 && r.TimeZone != nil {
-			g.offsetMinutes = int16(r.zone.getOffset(s.minute - int32(s.intervalMinutes)))
-		} else if r.direction < 0 && r.measureChannelStep(ch, index) <= maxSegmentSeconds {
-			g.offsetMinutes = ch.samples[index-1].offsetMinutes
-		}
+		g, interval := segment{r.buildSpan(second, length), s.value, s.line, offsetMinutes}, int64(s.intervalMinutes)*60
 		if s.isPower {
 			g.kWh *= float64(min(length, math.MaxUint16*60)) / float64(interval)
 		}

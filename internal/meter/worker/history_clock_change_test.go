@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -184,13 +185,62 @@ func TestEndAfterAnOutageAtAClockChangeGivesNoWrongHourWithoutAZone(t *testing.T
 	}
 }
 
-func TestKnownIssueFirstRowThatEndsAtAClockChangeKeepsItsOffset(t *testing.T) {
+func TestFirstRowThatEndsAtAClockChangeGivesNoWrongHour(t *testing.T) {
+	t.Parallel()
+	for _, zoneName := range []string{"Europe/Paris", "Europe/Dublin", "America/Toronto", "America/Santiago", "Australia/Broken_Hill"} {
+		for _, month := range []time.Month{time.February, time.August} {
+			rows := listClockChangeRows(t, zoneName, month, time.RFC3339, time.Hour, func(hours float64) float64 { return 7 + hours })
+			loadHours := func(options readings.Options, rows []string) (kWhByHour map[clockHour]float32) {
+				f, kWhByHour := newHomeFixture(t), map[clockHour]float32{}
+				f.now, f.Readings = f.now.AddDate(1, 0, 0), options
+				f.restartWorker()
+				f.replaceRows(readingsHeader, rows)
+				for _, stored := range f.loadSeries(f.Readings).hours {
+					kWhByHour[stored.hour] = stored.kWh
+				}
+				return kWhByHour
+			}
+			zone, err := time.LoadLocation(zoneName)
+			requireNoError(t, err)
+			expected := loadHours(readings.Options{Timestamps: readings.IntervalEnd, TimeZone: zone}, rows[7:])
+			for _, firstIndex := range []int{6, 7} { // Row 6 ends at the change.
+				if actual := loadHours(readings.Options{Timestamps: readings.IntervalEnd}, rows[firstIndex:]); len(expected) < 6 || !maps.Equal(actual, expected) {
+					t.Errorf("from %q on, the hours are %v, expected %v", rows[firstIndex], actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestEndAtAClockChangeAfterAnOutageOfMonthsGivesNoWrongHour(t *testing.T) {
 	t.Parallel()
 	f := newHomeFixture(t)
-	f.Readings.Timestamps = readings.IntervalEnd
+	f.Readings = readings.Options{Timestamps: readings.IntervalEnd, IntervalMinutes: 60}
 	f.restartWorker()
-	f.replaceRows(readingsHeader, listClockChangeRows(t, "Europe/Berlin", time.October, time.RFC3339, time.Hour, computeLargeFirstPass)[6:])
-	f.expectHours(7, 3)
+	f.replaceRows(readingsHeader, slices.Concat(
+		listClockChangeRows(t, "Europe/Berlin", time.March, time.RFC3339, time.Hour, computeLargeFirstPass)[:6],
+		listClockChangeRows(t, "Europe/Berlin", time.October, time.RFC3339, time.Hour, computeLargeFirstPass)[6:]))
+	f.expectHours(12)
+}
+
+func TestSparseRowThatEndsAtAClockChangeTakesTheOffsetOfAnotherChannel(t *testing.T) {
+	t.Parallel()
+	for month, expectedHourCount := range map[time.Month]int{time.March: 13, time.October: 12} {
+		f := newHomeFixture(t)
+		f.Readings = readings.Options{Timestamps: readings.IntervalEnd, SparseChannels: []string{"export_kwh"}}
+		f.restartWorker()
+		rows := listClockChangeRows(t, "Europe/Berlin", month, time.RFC3339, time.Hour, computeLargeFirstPass)
+		for index, row := range rows {
+			rows[index] = strings.NewReplacer(",1\n", ",1,\n", ",3\n", ",3,0.5\n").Replace(row)
+		}
+		f.replaceRows("timestamp,import_kwh,export_kwh\n", rows)
+		hours, expected := f.loadSeries(f.Readings).hours, map[time.Month]storedHour{time.March: {hour: 1, kWh: 2.5}, time.October: {hour: 2, kWh: 1.75}}[month]
+		if len(hours) != expectedHourCount || slices.ContainsFunc(hours, func(s storedHour) bool {
+			return s.hour%readings.HoursPerDay == expected.hour != (s.kWh == expected.kWh)
+		}) {
+			t.Errorf("in %v, the hours are %v, expected %d with %v kWh at %d:00", month, hours, expectedHourCount, expected.kWh, expected.hour)
+		}
+	}
 }
 
 func TestResentRowsAroundTheRepeatedHourChangeNoHour(t *testing.T) {
