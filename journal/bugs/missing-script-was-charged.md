@@ -22,4 +22,4 @@ A meter first connected 0.8 s after its start with a log of one row, and 2.8 s w
 **Cost.** A learner with a missing script or module is charged again, which is an open bug. A meter with `--learner` checks in 1.2 s sooner than with the first fix.
 
 **Tests.** `TestCheckStartFailsOnlyIfTheKernelRefusesTheProgram` has such a learner, and the crashing learner of `TestOwnModelTrainsWithPythonLearner` again ends without reading.
-Both fail with the first fix. `TestKnownIssueLearnerThatAlwaysFailsPassesTheCheck` shows the open bug.
+Both fail with the first fix. `TestKnownIssueLearnerThatAlwaysFailsPassesTheCheck` shows the open bug, of which [a later fix](missing-script-without-a-run.md) removed the missing script.

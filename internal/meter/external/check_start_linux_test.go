@@ -38,9 +38,47 @@ func TestCheckStartFailsOnlyIfTheKernelRefusesTheProgram(t *testing.T) {
 	}
 }
 
+func TestCheckStartFailsIfTheInterpreterLacksItsScript(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"python3", "python3.13", "sh", "node", "wrapper"} {
+		if err := os.Symlink("/bin/sh", name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile("learner.py", []byte("open('charger.csv')\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for text, expectsError := range map[string]bool{
+		"python3 missing.py":               true,
+		"python3.13 -u -I /no/such/path":   true,
+		"python3 missing.py learner.py":    true,
+		"sh -e ./missing.sh":               true,
+		"sh /no/such/script":               true,
+		"node --no-warnings missing.mjs":   true,
+		"python3":                          false,
+		"python3 -u":                       false,
+		"python3 learner.py":               false,
+		"python3 .":                        false, // may have __main__.py
+		"python3 learner.py/package":       false, // may be in a ZIP archive
+		"sh missing.sh":                    false, // may be in PATH
+		"node missing":                     false, // may be missing.js
+		"python3 learner.py charger.csv":   false, // The servers see who stays out, and only some homes have this file.
+		"python3 -m learner charger.py":    false,
+		"python3 -uc code charger.py":      false,
+		"python3 -X charger.py learner.py": false,
+		"sh -c ./charger.sh":               false,
+		"wrapper ./charger.py":             false,
+	} {
+		err := CheckStart(strings.Fields("./" + text))
+		if (err != nil) != expectsError || expectsError && !strings.Contains(err.Error(), "cannot read the script") {
+			t.Errorf("the command %q has the error %v, expected one for the script: %t", text, err, expectsError)
+		}
+	}
+}
+
 // This test passes only while its bug shows.
 func TestKnownIssueLearnerThatAlwaysFailsPassesTheCheck(t *testing.T) {
-	for _, command := range [][]string{{"sh", "/no/such/script"}, {"sh", "-c", "read -r request; echo unknown model >&2; exit 1"}} {
+	for _, command := range [][]string{{"sh", "-c", ". /no/such/module"}, {"sh", "-c", "read -r request; echo unknown model >&2; exit 1"}} {
 		if err := CheckStart(command); err != nil {
 			t.Errorf("the command %q has the error %v", command, err)
 		}

@@ -48,9 +48,13 @@ func ParseCommand(text string) ([]string, error) {
 	return words, err
 }
 
-// CheckStart returns an error if the kernel refuses to execute command, whatever the readings. The program gets no input, and is
-// killed as soon as it has started, because its result and its duration may depend on files of the home. Any process may call it.
+// CheckStart returns an error if the kernel refuses to execute command or its script is missing, whatever the readings. The program gets
+// no input, and is killed as soon as it has started, because its result and its duration may depend on files of the home. Any process
+// may call it.
 func CheckStart(command []string) error {
+	if err := checkScript(command); err != nil {
+		return err
+	}
 	err := runConfined(0, func() error {
 		group, err := subprocess.NewGroup(command)
 		if err == nil {
