@@ -48,4 +48,4 @@ first credential, once the copy had enrolled its file. Both releases refused the
 ## What remains
 
 A credential that fitted the last policy must be valid under the published list, so it cannot demand a higher one. A copy that lacks it and signs a smaller policy admits it. Such enrollments at most double the fleet, where the
-bug had no bound. Credentials that an earlier release has issued keep their numbers.
+bug had no bound. Credentials that an earlier release has issued keep their numbers. A copy of the files [now refuses](bugs/copy-took-itself-for-complete.md) to sign until its operator confirms it.

@@ -12,7 +12,7 @@ import (
 func TestFullAncestorListNeedsAnOverride(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
 		openCopy := func() (*Registry, *policy.Task) {
-			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+			registry := mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority")))
 			t.Cleanup(func() { registry.Close() })
 			return registry, mustSucceed(registry.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))
 		}

@@ -46,7 +46,7 @@ func TestLostTasksHaveUnknownBudgets(t *testing.T) {
 
 func TestReleasedDirectoryKnowsOnlyItsLatestBudget(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
-		registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+		registry := mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority")))
 		defer registry.Close()
 		released, next := mustSucceed(registry.GetCurrentTask()).Policy, newPolicy(3, 1e-7)
 		var lastUnknownSequence uint32

@@ -15,11 +15,24 @@ import (
 	"blindcohort/internal/tests/releasedtest"
 )
 
-// openCopy returns a registry on a copy of the directory of original.
-func openCopy(t *testing.T, original *Registry) *Registry {
+// openConfirmedRegistry opens a copied directory that counts as complete, like a disk image.
+func openConfirmedRegistry(directory string) (*Registry, error) {
+	registry, err := OpenRegistry(directory)
+	if err == nil {
+		registry.AssumeComplete()
+	}
+	return registry, err
+}
+
+func copyDirectory(t *testing.T, original *Registry) string {
 	directory := t.TempDir()
 	releasedtest.Check(t, os.CopyFS(directory, os.DirFS(original.directory)))
-	older := mustSucceed(OpenRegistry(directory))
+	return directory
+}
+
+// openCopy returns a registry on a copy of the directory of original, which counts as complete.
+func openCopy(t *testing.T, original *Registry) *Registry {
+	older := mustSucceed(openConfirmedRegistry(copyDirectory(t, original)))
 	t.Cleanup(func() { releasedtest.Check(t, older.Close()) })
 	return older
 }

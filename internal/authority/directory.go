@@ -25,6 +25,7 @@ const (
 	keyFileName         = "authority.pem"
 	enrollmentsFileName = "enrollments.state"
 	tasksFileName       = "tasks.state"
+	fingerprintFileName = "fingerprint"
 )
 
 // Create makes a new authority in directory, which it creates if needed. It never replaces one, but completes
@@ -80,6 +81,11 @@ func createOnFS(fileSystem vfs.FS, directory string) (*Authority, error) {
 		}
 	}
 	for _, file := range files {
+		if file.name == TrustFileName {
+			if err := writeFingerprint(directory, statusComplete); err != nil {
+				return nil, err
+			}
+		}
 		if err := vfs.WriteFileAtomic(fileSystem, filepath.Join(directory, file.name), file.content); err != nil {
 			return nil, fmt.Errorf("write %s: %w", file.name, err)
 		}

@@ -68,7 +68,12 @@ func (l *enrollmentList) Code(c *wire.Codec) {
 //
 // The meters refuse every task before the latest, and can be drawn from the next task on. If the fleet
 // has outgrown the latest policy, they also refuse that one, and every task that was signed without counting them.
+//
+// Unless [Registry.IsComplete], it returns no credentials, so that a copy can record the meters that another has enrolled.
 func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) {
+	if r.status == statusCopied {
+		return nil, r.checkComplete("the meters could serve on committees of a task whose seed is already public")
+	}
 	var tasks taskState
 	var enrollments enrollmentList
 	if err := cmp.Or(r.loadState(tasksFileName, &tasks), r.loadState(enrollmentsFileName, &enrollments)); err != nil {
@@ -91,7 +96,7 @@ func (r *Registry) Enroll(requests []Enrollment) ([]identity.Credential, error) 
 	if err := checkKeys(added); err != nil {
 		return nil, err
 	}
-	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil {
+	if err := r.saveState(enrollmentsFileName, &enrollments); err != nil || !r.IsComplete() {
 		return nil, err
 	}
 	return mapInParallel(added, r.authority.signCredential), nil
@@ -117,7 +122,7 @@ func (s *taskState) isOutgrownBy(enrollments enrollmentList, addedCount int) boo
 // Signing is deterministic, so they equal the originals.
 func (r *Registry) ListCredentials() ([]identity.Credential, error) {
 	var enrollments enrollmentList
-	if err := r.loadState(enrollmentsFileName, &enrollments); err != nil {
+	if err := cmp.Or(r.loadState(enrollmentsFileName, &enrollments), r.checkComplete(uncountedMetersConsequence)); err != nil {
 		return nil, err
 	}
 	return mapInParallel(enrollments, r.authority.signCredential), nil

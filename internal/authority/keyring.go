@@ -29,7 +29,11 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 			added.RevokedKeys = append(added.RevokedKeys, identity.PublicKey(key))
 		}
 	}
-	if len(names) > 0 { // no earlier revocation by any copy of the directory has the next second
+	if len(names) > 0 {
+		if err := r.checkComplete("a name's revocation could miss the certificates that followed a lost one with a later clock, which only the revocation of their files covers"); err != nil {
+			return err
+		}
+		// No earlier revocation by any copy of the directory has the next second.
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 	}
 	for _, name := range names {
@@ -53,7 +57,7 @@ func newRevokedName(name string, latest *identity.Keyring) identity.RevokedName 
 // takes effect with [Registry.RepeatTask] or [Registry.StartTask].
 func (r *Registry) RotateReceiptKey() error {
 	var state taskState
-	if err := r.loadState(tasksFileName, &state); err != nil {
+	if err := cmp.Or(r.loadState(tasksFileName, &state), r.checkComplete(uncountedMetersConsequence)); err != nil {
 		return err
 	}
 	added := identity.Keyring{ReceiptKeys: []identity.RetiredReceiptKey{{Key: r.authority.GetReceiptKey()}}}

@@ -10,7 +10,8 @@ import (
 	"blindcohort/internal/tests/releasedtest"
 )
 
-// This test passes only while its bug shows.
+// Each of these tests passes only while its bug shows. Their copies count as complete, like a disk image.
+
 func TestKnownIssueCopyShrinksThePolicyBelowAnUnknownEnrollment(t *testing.T) {
 	original, larger := newRegistry(t), newLargerPolicy()
 	mustSucceed(original.Enroll(newRequests(0, populationLimit)))

@@ -83,7 +83,7 @@ func TestChangeLeaseKeepsPolicy(t *testing.T) {
 }
 
 func TestReleasedAuthoritySignsCurrentTaskForReleasedCredentials(t *testing.T) {
-	registry := mustSucceed(OpenRegistry(releasedtest.First.CopyDirectory(t, "authority")))
+	registry := mustSucceed(openConfirmedRegistry(releasedtest.First.CopyDirectory(t, "authority")))
 	defer registry.Close()
 	released, credentials := mustSucceed(registry.GetCurrentTask()), mustSucceed(registry.ListCredentials())
 	expectError(t, released.CheckCurrent(time.Now()), "format version 1")

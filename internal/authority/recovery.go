@@ -29,7 +29,7 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 		state.restrictionID = previous.selectRestrictionID(signed)
 		state.history.addTaskAndPredecessors(signed)
 	case previous.isSuccessorOf(signed, r.GetTrust().GetKeyring()):
-		return false, nil
+		return false, r.recordRecovery()
 	case signed.Policy.BudgetEpoch > previous.policy.BudgetEpoch:
 		return false, fmt.Errorf("the directory has superseded task %d, which would reset every privacy budget, from epoch %d to %d; if the cluster "+
 			"runs that task, sign its policy with `blindcohort authority task` and --reset-privacy-budget, and then repeat this command",
@@ -58,10 +58,13 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 	if err == nil {
 		err = r.saveAuthority(next)
 	}
+	if err == nil {
+		err = r.saveTasks(&state)
+	}
 	if err != nil {
 		return false, err
 	}
-	return true, r.saveTasks(&state)
+	return true, r.recordRecovery()
 }
 
 // renumberPolicy makes the policy of state a new task's, unless it can already replace own, which may be nil, and
@@ -104,11 +107,14 @@ func (r *Registry) RecoverKeyring(trust *identity.Trust) (isChanged bool, err er
 	if trust.GetKey() != r.GetTrust().GetKey() {
 		return false, errors.New("the trust file has the root key of another authority")
 	} else if other.CheckSuccessor(own) == nil {
-		return false, nil
+		return false, r.recordRecovery()
 	}
 	added := *other
 	added.RevokedNames = slices.Concat(other.RevokedNames, extendRevokedNames(own, other))
-	return true, r.extendKeyring(&added, r.authority.receiptSeed)
+	if err := r.extendKeyring(&added, r.authority.receiptSeed); err != nil {
+		return false, err
+	}
+	return true, r.recordRecovery()
 }
 
 // recoverKeyring returns the authority with a keyring that succeeds its own and that of signed. latestKey is the

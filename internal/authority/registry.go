@@ -20,6 +20,7 @@ type Registry struct {
 	authority *Authority
 	directory string
 	lock      io.Closer
+	status    directoryStatus
 	// originalTasks is the tasks file at the time of opening. It is nil if unreadable, or once another file has changed.
 	originalTasks []byte
 }
@@ -36,9 +37,13 @@ func OpenRegistry(directory string) (*Registry, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	status, err := readStatus(directory)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	vfs.RemoveAbandonedFiles(filepath.Join(directory, keyFileName))          // few commands write it again
 	originalTasks, _ := os.ReadFile(filepath.Join(directory, tasksFileName)) // loadState reports the error
-	return &Registry{authority: authority, directory: directory, lock: lock, originalTasks: originalTasks}, nil
+	return &Registry{authority: authority, directory: directory, lock: lock, status: status, originalTasks: originalTasks}, nil
 }
 
 // UndoTaskChanges restores the policy, the revocations and the lease of the time of opening. It is safe only
@@ -80,5 +85,6 @@ func (r *Registry) writeFile(name string, content []byte) error {
 	if err := vfs.WriteFileAtomic(vfs.OS, filepath.Join(r.directory, name), content); err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
+	_ = r.SaveFingerprint() // the change stands, and an outdated fingerprint only makes the directory count as a copy
 	return nil
 }

@@ -13,7 +13,7 @@ func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
 		released := mustSucceed(policy.LoadTask(release.GetPath("authority/"+TaskFileName), release.LoadTrust(t).GetKey()))
 		// signInCopy extends the lease in a new copy of the directory, and returns the last of taskCount new tasks.
 		signInCopy := func(taskCount int) (task *policy.Task) {
-			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+			registry := mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority")))
 			defer registry.Close()
 			releasedtest.Check(t, registry.ChangeLease(LeaseChange{Expiry: ComputeExpiry(1)}))
 			releasedtest.Check(t, protocol.CheckTaskPublication(released, mustSucceed(registry.GetCurrentTask())))
@@ -34,7 +34,7 @@ func TestReleasedTaskIsTheFirstAncestor(t *testing.T) {
 func TestRecoveredReleasedTaskExemptsNoTaskWithAChain(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
 		openCopy := func() *Registry {
-			registry := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+			registry := mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority")))
 			t.Cleanup(func() { registry.Close() })
 			return registry
 		}
@@ -52,7 +52,7 @@ func TestRecoveredReleasedTaskExemptsNoTaskWithAChain(t *testing.T) {
 
 func TestRecoveryOfAMissedRotationAfterTheUpgradeCanSignAgain(t *testing.T) {
 	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth}, func(t *testing.T, release releasedtest.Release) {
-		current, older := mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority"))), mustSucceed(OpenRegistry(release.CopyDirectory(t, "authority")))
+		current, older := mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority"))), mustSucceed(openConfirmedRegistry(release.CopyDirectory(t, "authority")))
 		defer current.Close()
 		defer older.Close()
 		mustSucceed(current.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise}))

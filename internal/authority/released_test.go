@@ -11,7 +11,7 @@ import (
 
 func TestReleasedDirectory(t *testing.T) {
 	releasedtest.RunForEach(t, func(t *testing.T, release releasedtest.Release) {
-		registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
+		registry, err := openConfirmedRegistry(release.CopyDirectory(t, "authority"))
 		releasedtest.Check(t, err)
 		defer registry.Close()
 		var (
@@ -68,7 +68,7 @@ func TestReleasedPilot(t *testing.T) {
 
 func TestReleasedTaskIsSupersededAfterTheUpgrade(t *testing.T) {
 	releasedtest.RunFor(t, []releasedtest.Release{releasedtest.Third, releasedtest.Fourth, releasedtest.Fifth}, func(t *testing.T, release releasedtest.Release) {
-		registry, err := OpenRegistry(release.CopyDirectory(t, "authority"))
+		registry, err := openConfirmedRegistry(release.CopyDirectory(t, "authority"))
 		releasedtest.Check(t, err)
 		defer registry.Close()
 		task, err := policy.LoadTask(release.GetPath("authority/"+TaskFileName), registry.GetTrust().GetKey())

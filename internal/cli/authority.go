@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,10 +14,15 @@ import (
 	"blindcohort/internal/server/overview"
 )
 
-// authorityCommands holds the flag that all subcommands of `authority` share.
+// authorityCommands holds the flags that the subcommands of `authority` share.
 type authorityCommands struct {
-	directory string
+	directory       string
+	assumesComplete bool
 }
+
+// copyRemedy follows [authority.ErrUnconfirmedCopy].
+const copyRemedy = "if it was restored, run `blindcohort authority recover`, enroll the files again that came after it, and revoke the files of any " +
+	"certificates that followed an unpublished revocation; after that, or if it was only moved or upgraded, pass --assume-complete once"
 
 func newAuthorityCommand() *cobra.Command {
 	commands := new(authorityCommands)
@@ -50,6 +56,10 @@ network, never on a server, and back up its directory after every change.`,
 		commands.newRecoverCommand(),
 	)
 	for _, subcommand := range command.Commands() {
+		if slices.Contains([]string{"show", "enroll", "credentials", "task", "revoke-certificate", "rotate-receipt-key"}, subcommand.Name()) {
+			subcommand.Flags().BoolVar(&commands.assumesComplete, "assume-complete", false,
+				"confirm that a copied directory lacks no task, enrollment or revocation of another copy")
+		}
 		run := subcommand.RunE
 		subcommand.RunE = func(command *cobra.Command, arguments []string) error {
 			if err := run(command, arguments); err != nil {
@@ -98,6 +108,9 @@ func (a *authorityCommands) newShowCommand() *cobra.Command {
 			fmt.Fprintf(output, "Authority %v, valid until %s.\n%d meters enrolled: %d eligible, %d revoked.\n",
 				trust.GetKey(), trust.GetCertificate().NotAfter.Format(time.DateOnly),
 				summary.EnrolledCount, summary.EligibleCount, summary.RevokedCount)
+			if !registry.IsComplete() {
+				command.PrintErrln(a.completeCommands(fmt.Sprintf("Warning: %v; %s.", authority.ErrUnconfirmedCopy, copyRemedy), ""))
+			}
 			task, err := registry.GetCurrentTask()
 			if errors.Is(err, authority.ErrNoTask) {
 				fmt.Fprintln(output, "No task has been signed yet.")
@@ -125,6 +138,15 @@ func (a *authorityCommands) withRegistry(
 			return err
 		}
 		defer registry.Close()
-		return run(command, arguments, registry)
+		if a.assumesComplete {
+			registry.AssumeComplete()
+		}
+		switch err := run(command, arguments, registry); {
+		case errors.Is(err, authority.ErrUnconfirmedCopy):
+			return fmt.Errorf("%w; %s", err, copyRemedy)
+		case err != nil || !a.assumesComplete:
+			return err
+		}
+		return registry.SaveFingerprint()
 	}
 }

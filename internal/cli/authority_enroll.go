@@ -10,6 +10,7 @@ import (
 
 	"blindcohort/internal/authority"
 	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/server/overview"
 )
 
 func (a *authorityCommands) newEnrollCommand() *cobra.Command {
@@ -38,6 +39,12 @@ If any row is invalid, or repeats an ID or a key of this or an earlier file, no 
 		credentials, err := enrollFromFile(registry, arguments[0])
 		if err != nil {
 			return err
+		}
+		if !registry.IsComplete() {
+			fmt.Fprintln(command.OutOrStdout(), a.completeCommands(fmt.Sprintf("Recorded the meters, and wrote no credentials, because the directory is a copy. "+
+				"The meters that another copy has enrolled keep theirs. Once the directory has all of those, "+
+				"`blindcohort authority credentials --assume-complete --output %s` writes the credentials of new ones.", overview.QuoteShellWord(*outputPath)), ""))
+			return nil
 		}
 		if err := newFileFormat.Write(*outputPath, authority.FormatCredentials(credentials)); err != nil {
 			return fmt.Errorf("the meters are enrolled; get their credentials with `authority credentials`: %w", err)

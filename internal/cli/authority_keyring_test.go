@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"testing"
 
@@ -32,7 +31,7 @@ func TestAuthorityRevokesCertificates(t *testing.T) {
 func TestRotationKeepsBudgetLeaseAndPilot(t *testing.T) {
 	s := newSessionWithTask(t)
 	s.expectSuccess("authority task policy.toml --pilot-meters 1-5 --days 9")
-	s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+	s.copyAuthority("copy")
 	first := s.loadTask()
 	s.expectSuccess("authority rotate-receipt-key", "Task 3", "budget epoch 1", "1 retired receipt keys")
 	s.expectSuccess("authority server a")

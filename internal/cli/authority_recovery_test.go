@@ -39,7 +39,7 @@ func TestOlderCopyOfAuthorityRecovers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSessionWithTask(t)
 			s.writeMeters("later.csv", 10, 12)
-			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.copyAuthority("copy")
 			for _, command := range test.lostCommands {
 				s.expectSuccess("authority " + command)
 			}
@@ -80,7 +80,7 @@ func TestRecoverKeepsThePublishedAddresses(t *testing.T) {
 	for _, copyCommands := range [][]string{{"task policy.toml"}, {"revoke 1", "lease"}} {
 		s := newSessionWithTask(t)
 		s.expectSuccess("authority lease --add-address b.example:1")
-		s.requireNoError(os.CopyFS("other", os.DirFS("authority")))
+		s.copyAuthority("other")
 		s.expectSuccess("authority lease --add-address d.example:1 --remove-address b.example:1 -d other")
 		for _, command := range append(copyCommands, "recover other/task.bin", "task policy.toml") {
 			s.expectSuccess("authority " + command)
@@ -94,7 +94,7 @@ func TestRecoverKeepsThePublishedAddresses(t *testing.T) {
 func TestRecoverDoesNotRaiseThePublishedBudget(t *testing.T) {
 	for _, flag := range []string{"", " --reset-privacy-budget"} {
 		s := newSessionWithTask(t)
-		s.requireNoError(os.CopyFS("other", os.DirFS("authority")))
+		s.copyAuthority("other")
 		s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
 		s.expectSuccess("authority task lower.toml -d other" + flag)
 		for _, command := range []string{"task policy.toml", "task policy.toml", "recover other/task.bin", "lease"} {
@@ -110,7 +110,7 @@ func TestRecoverDoesNotRaiseThePublishedBudget(t *testing.T) {
 // A coordinator that has recorded a loss refuses a later task with an earlier signing time.
 func TestTaskThatRecoverCreatesHasItsOwnSigningTime(t *testing.T) {
 	s := newSessionWithTask(t)
-	s.requireNoError(os.CopyFS("other", os.DirFS("authority")))
+	s.copyAuthority("other")
 	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
 	for _, command := range []string{"task lower.toml -d other", "task policy.toml", "task policy.toml"} {
 		s.expectSuccess("authority " + command)
@@ -137,7 +137,7 @@ func TestAuthorityLocksBeforeItReadsItsKeys(t *testing.T) {
 // that the copy's task cannot replace the lost directory's until `authority recover` has run.
 func recoverFromOlderCopy(t *testing.T, lostCommands, copyCommands []string, extendsRetiredKey bool) *identity.Trust {
 	s := newSessionWithTask(t)
-	s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+	s.copyAuthority("lost")
 	for _, command := range lostCommands {
 		s.expectSuccess("authority " + command + " -d lost")
 	}
@@ -195,7 +195,7 @@ func TestRecoverFromSupersededTaskChangesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSessionWithTask(t)
-			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.copyAuthority("copy")
 			s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
 			for _, command := range []string{
 				"task lower.toml", "lease --add-address b.example:1 -o superseded.bin",
@@ -225,7 +225,7 @@ func TestRecoverFromDiscardedTaskGrantsNoBudgetWithoutTheFlag(t *testing.T) {
 			s := newSessionWithTask(t)
 			s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
 			s.expectSuccess("authority task lower.toml")
-			s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+			s.copyAuthority("lost")
 			for _, command := range []string{"task lower.toml -d lost", "task policy.toml -o discarded.bin " + flag, "recover lost/task.bin"} {
 				s.expectSuccess("authority " + command)
 			}
@@ -258,7 +258,7 @@ func TestRecoverReadsTheKeyringOfATrustFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSessionWithTask(t)
 			s.expectSuccess("authority operator a")
-			s.requireNoError(os.CopyFS("lost", os.DirFS("authority")))
+			s.copyAuthority("lost")
 			for _, command := range test.lostCommands {
 				s.expectSuccess("authority " + command + " -d lost")
 			}

@@ -17,7 +17,7 @@ func restoreCopyAfter(t *testing.T, lostCommand string) (offlineSession, *policy
 	s := newSessionWithTask(t)
 	s.expectSuccess("plan --fleet-size 600 --online-count 600 --slot-count 1 --epsilon 3 --output lower.toml")
 	s.expectSuccess("authority lease --add-address a.example:1,b.example:1")
-	s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+	s.copyAuthority("copy")
 	s.expectSuccess("authority " + lostCommand)
 	published := s.loadTask()
 	s.requireNoError(os.Rename("authority", "lost"))
@@ -92,7 +92,7 @@ func TestOverrideReplacesOnlyEarlierTasks(t *testing.T) {
 	s.requireNoError(protocol.CheckTaskPublication(lost, s.loadTask()))
 	s.expectSuccess("authority recover lost/task.bin", "has superseded it")
 
-	s.requireNoError(os.CopyFS("later", os.DirFS("authority")))
+	s.copyAuthority("later")
 	for _, directory := range []string{"lost", "later"} {
 		s.expectSuccess("authority task lower.toml -d " + directory)
 		published, err := policy.LoadTask(directory+"/task.bin", s.loadTrust().GetKey())

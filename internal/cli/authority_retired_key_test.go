@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-	"os"
 	"strings"
 	"testing"
 
@@ -17,7 +15,8 @@ func recoverTrustAfterLostRotation(t *testing.T) (s offlineSession, acceptsRetir
 	s = newSessionWithTask(t)
 	s.expectSuccess("authority server stolen --output stolen.pem")
 	stolen, err := identity.LoadNode("stolen.pem", s.loadTrust())
-	s.requireNoError(errors.Join(err, os.CopyFS("lost", os.DirFS("authority"))))
+	s.requireNoError(err)
+	s.copyAuthority("lost")
 	for _, command := range []string{"task policy.toml", "task policy.toml --pilot-meters 1-300 -o pilot.bin", "rotate-receipt-key"} {
 		s.expectSuccess("authority " + command + " -d lost")
 	}
@@ -72,7 +71,7 @@ func TestRecoveryExtendsARetiredKeyOnlyWithTheFlag(t *testing.T) {
 	for _, lastCommand := range []string{"lease", "rotate-receipt-key"} {
 		t.Run(lastCommand, func(t *testing.T) {
 			s := newSessionWithTask(t)
-			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.copyAuthority("copy")
 			s.expectSuccess("authority rotate-receipt-key")
 			for _, command := range []string{"task policy.toml", "task policy.toml", lastCommand} {
 				s.expectSuccess("authority " + command + " -d copy")

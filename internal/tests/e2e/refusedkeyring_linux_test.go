@@ -18,7 +18,7 @@ func TestRefusedTaskDoesNotPublishItsKeyring(t *testing.T) {
 		t.Skip("builds the binary")
 	}
 	r := newRecoveryShell(t)
-	r.runLine("cp -R authority copy && blindcohort authority lease && blindcohort authority lease && blindcohort authority rotate-receipt-key -d copy")
+	r.runLine("cp -R authority copy && blindcohort authority lease && blindcohort authority lease && blindcohort authority rotate-receipt-key --assume-complete -d copy")
 	publishCurrent := "operator task " + filepath.Join(r.directory, "authority", "task.bin")
 	r.expectSuccess(publishCurrent)
 	trust := r.readFile(r.Layout.Directory, localcluster.TrustFileName)
@@ -47,7 +47,7 @@ func TestRefusedTaskCommandHasNoEffect(t *testing.T) {
 		"blindcohort authority task one.toml --reset-privacy-budget && blindcohort operator task authority/task.bin --discard-models --cluster cluster")
 	_, err := r.WaitForStatus(r.NewContext(), func(status *control.Status) bool { return status.Round.GetSequence() == 2 })
 	r.Check(err)
-	r.runLine("for command in 'task one.toml --raise-privacy-budget' 'task one.toml' 'revoke-certificate a'; do blindcohort authority $command -d copy || exit; done && " +
+	r.runLine("for command in 'task one.toml --raise-privacy-budget' 'task one.toml' 'revoke-certificate a'; do blindcohort authority $command --assume-complete -d copy || exit; done && " +
 		"blindcohort operator backup models.backup --cluster cluster && blindcohort authority revoke-certificate b && " +
 		"cp authority/task.bin same.bin && blindcohort authority task two.toml")
 	trust := r.readFile(r.Layout.Directory, localcluster.TrustFileName)
@@ -87,7 +87,7 @@ func TestRefusedOneOfConcurrentTasksDoesNotApplyItsKeyring(t *testing.T) {
 	for attempt := range 5 {
 		r.runLine(fmt.Sprintf(`cp -R authority first && mv authority second || exit
 for name in first second; do
-	cp cluster/trust.pem $name.pem && blindcohort authority revoke-certificate $name-%d -d $name || exit
+	cp cluster/trust.pem $name.pem && blindcohort authority revoke-certificate $name-%d --assume-complete -d $name || exit
 done
 for name in first second; do
 	(blindcohort operator task $name/task.bin --cluster cluster --trust $name.pem && mv $name authority) &
