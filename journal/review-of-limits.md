@@ -48,7 +48,7 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | Drift without seconds | With rows of two minutes, drift gives a step of three and a lost row one of four. Longer intervals were not affected | Accept that step | [Fixed](bugs/two-minute-drift-lost-hours.md). One minute is a limit |
 | A segment slows down after the charge | Only the last packet must follow the charge | [Charge before a key is disclosed](#a-link-that-slows-down-after-the-charge). That also spares most charges of absent meters | Open. It needs a wire version and a ledger format |
 | A rotation of the receipt key during the uploads | No stolen key need stay in use | The same late charge, since the refusal precedes the upload. The charge cannot be reused today, because the refused record has the encrypted counts | Open |
-| Silent faults keep a meter out for a day | The meters that take turns already measure their uplink without a charge | Probe before staying out. One probe is mostly a round trip on a fast link, so the comparison with a short phase needs measurements | Open |
+| Silent faults keep a meter out for a day | The meters that take turns already measure their uplink without a charge | Probe before staying out. One probe is mostly a round trip on a fast link, so the comparison with a short phase needs measurements | [Fixed](bugs/silent-faults-kept-a-meter-out.md) |
 | Dealers cheat late key holders | That shares are not publicly verifiable is a choice of the design | A proof of correct encryption, at a cost in traffic | Open. It needs a wire version |
 | Complaints without proof | A member can prove what its share decrypts to | Disclose that deal's decryption key, with a proof of it. A false complaint then discards nothing | Open. It needs a wire version |
 | Unsigned requests for the round key | A meter of the roster can sign | Sign the request on a new connection | Open. It needs a wire version |

@@ -20,6 +20,9 @@ const (
 	// maxClosingFailureCount failed attempts. The end of the phase alone breaks a connection and refuses a request.
 	minInterruptionTime    = 2 * time.Second
 	maxClosingFailureCount = 3
+	// If only interrupted uploads bring the weight to maxLateWeight, the link may have recovered. The meter then probes it after
+	// minProbeDelay, which grows by probeDelayFactor with each further late upload or slow probe, up to maxUplinkAge.
+	minProbeDelay, probeDelayFactor = time.Hour, 4
 )
 
 // uploadTiming describes the pending upload from its encryption on. It is zero after a reboot.
@@ -47,7 +50,7 @@ func (l *Ledger) estimateLateWeight() int {
 func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 	timing := m.proof.timing
 	if uploadErr == nil {
-		m.totalLateWeight = 0
+		m.totalLateWeight, m.interruptedWeight = 0, 0
 		return
 	}
 	if protocol.GetCode(uploadErr) != protocol.Closed || time.Now().After(timing.deadline) || timing.wasRefused || m.view.version != ledger.LastRound {
@@ -55,12 +58,22 @@ func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 	}
 	if m.shard.GetSilentTime()-timing.initialSilentTime >= minInterruptionTime || timing.failureCount > maxClosingFailureCount {
 		m.totalLateWeight += interruptedLateWeight
+		m.interruptedWeight += interruptedLateWeight
 	} else {
 		m.totalLateWeight += lateWeight
 	}
-	if m.totalLateWeight >= maxLateWeight {
-		ledger.Uplink = &Uplink{StartUnix: time.Now().Unix(), ByteTime: time.Nanosecond} // any rate is too slow for a PhaseTime of zero
+	if m.totalLateWeight < maxLateWeight {
+		return
 	}
+	if m.totalLateWeight-m.interruptedWeight >= maxLateWeight || ledger.Uplink != nil { // the latter is a measured slow rate
+		ledger.Uplink = &Uplink{StartUnix: time.Now().Unix(), ByteTime: time.Nanosecond} // any rate is too slow for a PhaseTime of zero
+		return
+	}
+	delay := minProbeDelay
+	for range m.totalLateWeight - maxLateWeight {
+		delay = min(probeDelayFactor*delay, maxUplinkAge)
+	}
+	ledger.Uplink = &Uplink{StartUnix: time.Now().Unix(), PhaseTime: delay}
 }
 
 // discardFalseLateness forgets the late uploads and the duration of the last upload phase if next, the bundle that replaces the
@@ -70,11 +83,11 @@ func (m *Meter) discardFalseLateness(next *protocol.Bundle) error {
 	if current == nil || current.Version != ledger.LastRound || next.Step != current.Step || current.IsMeasurement() && !slices.Equal(next.Measurement, current.Measurement) {
 		return nil
 	}
-	m.totalLateWeight = 0
+	m.totalLateWeight, m.interruptedWeight = 0, 0
 	switch uplink := ledger.Uplink; {
 	case uplink == nil:
 		return nil
-	case uplink.PhaseTime == 0 && ledger.Pending == nil: // set by recordLateness, without a measured rate
+	case uplink.awaitsProbe() || uplink.PhaseTime == 0 && ledger.Pending == nil: // set by recordLateness, without a measured rate
 		ledger.Uplink = nil
 	default:
 		ledger.Uplink = &Uplink{uplink.StartUnix, uplink.ByteTime, unlimitedPhaseTime}

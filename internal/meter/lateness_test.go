@@ -3,6 +3,8 @@ package meter
 import (
 	"context"
 	"net"
+	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 	"blindcohort/internal/meter/store"
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/client"
+	"blindcohort/internal/protocol/protocoltest"
 	"blindcohort/internal/tests/releasedtest"
 )
 
@@ -96,18 +99,62 @@ func TestPhaseTimeOfARoundWithoutDecryptionIsIgnored(t *testing.T) {
 	}
 }
 
-// The link has been silent during four uploads, and may be fast again. An uncharged probe would show that.
-func TestKnownIssueSilentFaultsKeepAMeterOutForADay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m, ledger := &Meter{shard: client.New(client.Options{}).NewSession([]string{"replica.invalid:1"})}, Ledger{}
-		for range 4 {
-			ledger.LastRound++
-			m.view.version, m.proof.timing = ledger.LastRound, uploadTiming{deadline: time.Now().Add(time.Minute), initialSilentTime: -4 * time.Second}
-			m.recordLateness(&ledger, protocol.Errorf(protocol.Closed, "uploads have closed"))
-		}
-		time.Sleep(23 * time.Hour)
-		if !ledger.isUplinkTooSlow(ledger.LastRound+1, testUploadSize, time.Hour, false) {
-			t.Error("the issue no longer shows: the meter joins after 23 hours")
-		}
-	})
+func TestMeterProbesItsLinkAfterInterruptedUploads(t *testing.T) {
+	const fastProbeTime, slowProbeTime = 100 * time.Millisecond, 2 * time.Second // The latter is that of 32 kbit/s.
+	for name, test := range map[string]struct {
+		probeTime                                 time.Duration
+		isClosed, isSilent, restarts              bool // isSilent: every further upload is interrupted too
+		expectedCheckInHours, expectedChargeHours []int
+	}{
+		"a recovered link":          {probeTime: fastProbeTime, expectedCheckInHours: []int{1}, expectedChargeHours: []int{1}},
+		"a restart":                 {probeTime: fastProbeTime, restarts: true, expectedCheckInHours: []int{1}, expectedChargeHours: []int{1}},
+		"a slow link":               {probeTime: slowProbeTime, expectedCheckInHours: []int{1, 4, 16, 24}, expectedChargeHours: []int{24}},
+		"a seal during every probe": {isClosed: true, expectedCheckInHours: []int{1, 4, 16, 24}, expectedChargeHours: []int{24}},
+		"lasting faults":            {probeTime: fastProbeTime, isSilent: true, expectedCheckInHours: []int{1, 5, 21, 45, 69}, expectedChargeHours: []int{1, 5, 21, 45, 69}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start, config := time.Now(), Config{Store: new(store.Memory)}
+			m := &Meter{config: config}
+			m.device.Client = client.New(client.Options{Intercept: func(context.Context, *client.Request, client.Sender) (client.Response, error) {
+				if time.Sleep(test.probeTime); test.isClosed {
+					return client.Response{Status: int(protocol.Closed)}, nil
+				}
+				return client.Response{Status: http.StatusOK, UploadDeadline: time.Now().Add(time.Minute)}, nil
+			}})
+			m.shard = m.device.Client.NewSession([]string{"replica.invalid:1"})
+			loseUpload := func() {
+				ledger := Ledger{LastRound: m.ledger.LastRound + 1}
+				m.view.version, m.proof.timing = ledger.LastRound, uploadTiming{deadline: time.Now().Add(time.Minute), initialSilentTime: -4 * time.Second}
+				m.recordLateness(&ledger, protocol.Errorf(protocol.Closed, "uploads have closed"))
+				releasedtest.Check(t, m.saveLedger(ledger))
+			}
+			for range 4 {
+				loseUpload()
+			}
+			if test.restarts {
+				m = &Meter{config: config, device: m.device, shard: m.shard}
+				_, err := store.Load(config.Store, ledgerName, &m.ledger)
+				releasedtest.Check(t, err)
+			}
+			var checkInHours, chargeHours []int
+			for time.Since(start) < 72*time.Hour && (test.isSilent || len(chargeHours) == 0) {
+				time.Sleep(time.Minute)
+				p := &participation{Meter: m, round: &protocol.Round{ID: m.ledger.LastRound + 1, Task: protocoltest.NewTask(1)}, checkIn: new(protocol.CheckIn)}
+				if m.ledger.isUplinkTooSlow(p.round.ID, testUploadSize, time.Hour, false) {
+					continue
+				}
+				hour := int(time.Since(start).Hours())
+				fits, err := p.checkUploadFits(t.Context(), &keyOffer{deadline: time.Now().Add(time.Minute)}, 0, testUploadSize)
+				releasedtest.Check(t, err)
+				if checkInHours = append(checkInHours, hour); fits {
+					chargeHours = append(chargeHours, hour)
+					loseUpload()
+				}
+			}
+			if !slices.Equal(checkInHours, test.expectedCheckInHours) || !slices.Equal(chargeHours, test.expectedChargeHours) {
+				t.Errorf("%s: the meter checks in after %v hours and is charged after %v, expected %v and %v",
+					name, checkInHours, chargeHours, test.expectedCheckInHours, test.expectedChargeHours)
+			}
+		})
+	}
 }

@@ -22,10 +22,11 @@ const (
 // readings nor the group.
 type Uplink struct {
 	StartUnix int64         // of the first transfer of the ciphertext
-	ByteTime  time.Duration // per byte that the server's side acknowledged
+	ByteTime  time.Duration // per byte that the server's side acknowledged; zero if the link awaits a probe
 	// PhaseTime is the time from StartUnix until the meter learned that the round had gone on without it.
 	// It stays zero after repeated late uploads; see [Meter.recordLateness].
 	// It is unlimitedPhaseTime if the round has decrypted nothing; see [Meter.discardFalseLateness].
+	// If the link awaits a probe, it is the time from StartUnix until the meter may send one.
 	PhaseTime time.Duration
 }
 
@@ -38,12 +39,24 @@ func (u *Uplink) Code(c *wire.Codec) {
 
 func (u *Uplink) getAge() time.Duration { return time.Since(time.Unix(u.StartUnix, 0)).Abs() }
 
+func (u *Uplink) awaitsProbe() bool { return u != nil && u.ByteTime == 0 }
+
+// getUplink returns l.Uplink if it applies to round, and otherwise nil. A new task gives every meter another try.
+func (l *Ledger) getUplink(round protocol.RoundID) *Uplink {
+	if l.Uplink == nil || round.GetSequence() != l.LastRound.GetSequence() || l.Uplink.getAge() >= maxUplinkAge {
+		return nil
+	}
+	return l.Uplink
+}
+
 // isUplinkTooSlow reports whether size bytes would take longer than window, or than twice the last upload phase.
-// Only the window limits a meter that takes turns, because the phase waits for it. A new task gives every meter another try.
+// Only the window limits a meter that takes turns, because the phase waits for it.
 func (l *Ledger) isUplinkTooSlow(round protocol.RoundID, size int, window time.Duration, takesTurns bool) bool {
-	u := l.Uplink
-	if u == nil || round.GetSequence() != l.LastRound.GetSequence() || u.getAge() >= maxUplinkAge {
+	u := l.getUplink(round)
+	if u == nil {
 		return false
+	} else if u.awaitsProbe() {
+		return !takesTurns && u.getAge() < u.PhaseTime
 	}
 	uploadTime := u.ByteTime * time.Duration(size)
 	return uploadTime > window || !takesTurns && uploadTime > 2*u.PhaseTime

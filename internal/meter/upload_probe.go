@@ -31,6 +31,11 @@ func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, ke
 	if !fitsWindow() || keyTime > protocol.SilenceTimeout && !p.checkIn.TakesTurn {
 		_, err = p.sendUploadProbe(ctx, offer, 0)
 	}
+	if err == nil && !p.checkIn.TakesTurn && p.ledger.getUplink(p.round.ID).awaitsProbe() {
+		if hasRecovered, err := p.checkLinkRecovery(ctx, offer, uploadSize); !hasRecovered {
+			return false, ignoreMissedPhase(err)
+		}
+	}
 	// Earlier turns fill the uplink of a segment, and leave its downlink idle if the directions have separate channels.
 	if err == nil && fitsWindow() && p.checkIn.TakesTurn {
 		uploadTime, err = p.measureUploadTime(ctx, offer, uploadSize)
@@ -45,6 +50,20 @@ func (p *participation) checkUploadFits(ctx context.Context, offer *keyOffer, ke
 	}
 	offer.byteTime = uploadTime / time.Duration(uploadSize)
 	return err == nil && fitsWindow(), ignoreMissedPhase(err)
+}
+
+// checkLinkRecovery probes a link whose last uploads were interrupted. A very slow link causes that too, so the upload must take
+// less than minUplinkTime. Otherwise it postpones the next probe.
+func (p *participation) checkLinkRecovery(ctx context.Context, offer *keyOffer, uploadSize int) (bool, error) {
+	uploadTime, err := p.measureUploadTime(ctx, offer, uploadSize)
+	if err == nil && uploadTime < minUplinkTime {
+		return true, nil
+	} else if err != nil && protocol.GetCode(err) != protocol.Closed { // A phase can end during the probe of a slow link.
+		return false, err
+	}
+	ledger := p.ledger
+	ledger.Uplink = &Uplink{StartUnix: ledger.Uplink.StartUnix, PhaseTime: probeDelayFactor * ledger.Uplink.getAge()}
+	return false, p.saveLedger(ledger)
 }
 
 // measureUploadTime returns the time of uploadSize bytes at the rate of a probe. The probe's round trip does not grow with the size.

@@ -2,6 +2,9 @@ package adversarial
 
 import (
 	"context"
+	"net/http"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +85,42 @@ func TestMeterThatIsLateInShortRoundsStaysOut(t *testing.T) {
 					s.t.Errorf("the third round has outcome %q and a check-in: %v, expected a check-in: %v", outcome, hasCheckedIn, test.expectsCheckIn)
 				}
 			})
+		})
+	}
+}
+
+// The first upload is late, and the link fails during the next two. Each round starts 50 minutes after the previous one.
+func TestMeterReturnsAfterInterruptedUploadsIfItsLinkIsFast(t *testing.T) {
+	t.Parallel()
+	for probeTime, expectedLastOutcome := range map[time.Duration]meter.Outcome{time.Millisecond: meter.OutcomeNotReceived, 2 * time.Second: meter.OutcomeSlowLink} {
+		getRecording(t).attested.resume(t, func(s *script) {
+			config, closeTime, probeCount := s.newConfig(s.findTargetMeter()), time.Time{}, 0
+			config.Store, s.opensUploadAtOnce = new(store.Memory), true
+			config.Network.Intercept = func(ctx context.Context, request *client.Request, send client.Sender) (client.Response, error) {
+				switch {
+				case request.Route == protocol.RouteUploadProbe:
+					probeCount++
+					time.Sleep(probeTime)
+					return client.Response{Status: http.StatusOK, UploadDeadline: time.Now().Add(time.Hour)}, nil
+				case request.Route != protocol.RouteRecord:
+					return s.serve(ctx, request, send)
+				case time.Now().Before(closeTime):
+					return client.Response{}, os.ErrDeadlineExceeded
+				}
+				return client.Response{Status: int(protocol.Closed)}, nil
+			}
+			booted, err := meter.New(config)
+			requireNoError(s.t, err)
+			for index, expected := range append(slices.Repeat([]meter.Outcome{meter.OutcomeNotReceived}, 3), meter.OutcomeSlowLink, expectedLastOutcome) {
+				time.Sleep(50 * time.Minute)
+				s.renumberRoundAtStep(uint32(index+2), uint32(index+2))
+				closeTime = time.Now().Add(time.Duration(min(index, 1)) * 30 * time.Second)
+				ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Minute)
+				result, err := booted.Participate(ctx) // a role ends with the timeout
+				if cancel(); result.Outcome != expected || probeCount != index/4 {
+					s.t.Fatalf("round %d has outcome %q with error %v after %d probes of %v, expected %q", index, result.Outcome, err, probeCount, probeTime, expected)
+				}
+			}
 		})
 	}
 }

@@ -27,8 +27,14 @@ func (s *script) openRoundAt(offset time.Duration, drawIndex uint32) {
 // renumberRound opens a round of the current time, whose key holders have confirmed the previous round's key.
 func (s *script) renumberRound(drawIndex uint32) {
 	s.t.Helper()
+	s.renumberRoundAtStep(drawIndex, 1)
+}
+
+func (s *script) renumberRoundAtStep(drawIndex, step uint32) {
+	s.t.Helper()
 	key := s.key
 	s.openRoundAt(0, drawIndex)
+	s.bundle.Step = step
 	s.key = protocol.RoundKey{Certificate: key.Certificate, PublicKey: key.PublicKey}
 	s.key.Certificate.BundleDigest = s.bundle.ComputeDigest()
 	for _, meterID := range s.listMeters(s.round, protocol.KeyHolderRole)[:policy.ConfirmationQuorum] {
