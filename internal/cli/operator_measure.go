@@ -100,6 +100,9 @@ func describeMeasurementProgress(report *overview.Report) string {
 	if report.Phase == protocol.PhaseIdle.String() {
 		return fmt.Sprintf("%s waits for %s.", text, cmp.Or(report.WaitingFor, "its opening"))
 	}
+	if !report.IsMeasurementRound {
+		return text + " waits for the end of the open training round."
+	}
 	return fmt.Sprintf("%s is in phase %s: %d meters have checked in, and %d have uploaded.", text, report.Phase, report.RosterCount, report.ReceiptCount)
 }
 

@@ -71,11 +71,10 @@ func (s *State) newMeasurementStatus(now time.Time) *control.MeasurementStatus {
 	return status
 }
 
-// isMeasurementInterrupted returns [control.MeasurementStatus.IsInterrupted]. A measurement without results can start again at any
-// time, and complete training changes no group.
+// isMeasurementInterrupted returns [control.MeasurementStatus.IsInterrupted]. A measurement without results can start again at any time.
 func (s *State) isMeasurementInterrupted(now time.Time) bool {
 	last := s.measurement.getLast()
-	if last == nil || s.measurement.isActive() || s.checkTaskPermits(last) != nil || int(s.bundle.Step) > s.task.Policy.Recipe.RoundCount {
+	if last == nil || s.measurement.isActive() || s.checkTaskPermits(last) != nil {
 		return false
 	}
 	roundCount, hasResults := len(last.Rounds), last.HasResults()
@@ -85,6 +84,11 @@ func (s *State) isMeasurementInterrupted(now time.Time) bool {
 	return hasResults && roundCount < cmp.Or(last.Progress.RoundLimit, measurement.DefaultRoundCount) && s.hasUnmeasuredRoster(last) &&
 		!strings.HasPrefix(s.getLastSummary().Reason, control.ExhaustedMeasurementReason) &&
 		last.IsCurrent(now) && last.BudgetEpoch == s.task.Policy.BudgetEpoch && control.HasGroups(last, s.optimizer)
+}
+
+// canTrainingEndMeasurement reports whether the measurement is interrupted, and the task has a training step left.
+func (s *State) canTrainingEndMeasurement(now time.Time) bool {
+	return s.isMeasurementInterrupted(now) && int(s.bundle.Step) <= s.task.Policy.Recipe.RoundCount
 }
 
 // hasOutdatedMeasurement reports whether the bundle must be published again before a round opens.

@@ -71,6 +71,7 @@ func (s *State) continueMeasurement(request *control.MeasurementRequest) error {
 // addMeasurement stores record. It replaces a last one without results, whose homes still count as measured.
 func (s *State) addMeasurement(record measurement.Record, roundCount int) error {
 	record.Step, record.Progress = s.bundle.Step, measurement.Progress{RoundLimit: roundCount}
+	record.PublicData = s.getNewestWeather() // the operator has checked the period against it, and it is published before the next round
 	records := slices.Clip(s.measurement.records)
 	if last := s.measurement.getLast(); last != nil && !last.HasResults() {
 		records = slices.Clip(records[:len(records)-1])

@@ -303,6 +303,38 @@ func TestOnlyAMeasurementThatTrainingWouldEndIsInterrupted(t *testing.T) {
 	}
 }
 
+func TestStoppedMeasurementIsInterruptedAfterCompleteTraining(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	machine.Query(f.service.machine, func(s *State) bool { s.bundle.Step = uint32(s.task.Policy.Recipe.RoundCount) + 1; return true })
+	requireNoError(f.startMeasurementAt(time.Now(), 2))
+	f.runMeasurementRound()
+	requireNoError(f.AllowRounds(t.Context(), 0))
+	if !f.getStatus().Measurement.IsInterrupted {
+		t.Error("IsInterrupted is false after a pause that followed 1 of 2 rounds")
+	}
+	requireNoError(f.AllowRounds(t.Context(), control.Unlimited))
+	f.publishChanges(control.TaskChange{Task: f.signProfileTask(3), TrainsFurther: true})
+	if status := f.getStatus(); status.Step != 1 || status.RemainingRoundCount != 0 {
+		t.Errorf("further training has step %d and the allowance %d, expected a pause at step 1", status.Step, status.RemainingRoundCount)
+	}
+}
+
+// The operator's program checks the period against the result of GetPublicData.
+func TestCorrectedMeasurementGetsTheQueuedWeather(t *testing.T) {
+	t.Parallel()
+	f := newMeasurableFixture(t)
+	f.openRound()
+	requireNoError(f.startMeasurementAt(time.Now(), 2))
+	requireNoError(f.MergeWeather(t.Context(), encodeWeatherDays(1, 30)))
+	expected, err := f.GetPublicData(t.Context())
+	requireNoError(err)
+	requireNoError(f.startMeasurementAt(time.Now(), 2))
+	if actual := f.getBackup().Measurements[0].PublicData; len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("the measurement has %d bytes of weather, expected the %d queued ones", len(actual), len(expected))
+	}
+}
+
 func TestRestoreOfAnUnfinishedMeasurementPausesTraining(t *testing.T) {
 	t.Parallel()
 	for roundCount, expectedCount := range map[int]int{1: control.Unlimited, 2: 0} {
