@@ -121,7 +121,7 @@ func (o MeasureOptions) checkWeatherAndGroups(status *control.Status, backup *co
 		return errors.New("no weather is published, and each home can upload only once a year: publish the archived forecasts with " +
 			"`blindcohort operator weather WEATHER_FILE`, or pass --allow-no-weather if the homes' load does not depend on the weather")
 	}
-	if status.Policy.Recipe.SlotCount > 1 && backup.Optimizer.CountTrainedSteps() == 0 && len(backup.Ancestors) == 0 && !o.AllowsUntrained && last.StartUnix == 0 {
+	if status.Policy.Recipe.SlotCount > 1 && backup.Optimizer.CountTrainedSteps() == 0 && len(backup.Ancestors) == 0 && !o.AllowsUntrained && !control.HasGroups(last, &backup.Optimizer) {
 		return errors.New("no round has trained the groups yet, and each home can upload only once a year: train them first, or pass --allow-untrained")
 	}
 	return nil

@@ -69,6 +69,21 @@ func TestMeasureRefusesWhatCannotBeRight(t *testing.T) {
 	}
 }
 
+func TestMeasureOfUntrainedGroupsNeedsItsFlagOnceForThoseGroups(t *testing.T) {
+	status, backup, publicData := newUntrainedCluster(t, 2)
+	request, err := MeasureOptions{DayCount: 90, AllowsUntrained: true}.newRequest(status, backup, publicData, measurementStart)
+	releasedtest.Check(t, err)
+	request.Record.ModelsDigest = control.HashGroups(&request.Record, &backup.Optimizer)
+	backup.Measurements = []measurement.Record{request.Record}
+	_, err = MeasureOptions{}.newRequest(status, backup, publicData, measurementStart)
+	releasedtest.Check(t, err)
+
+	backup.Measurements[0].ModelsDigest[0]++ // as if a task had discarded the request's models
+	if _, err := (MeasureOptions{}).newRequest(status, backup, publicData, measurementStart); !strings.Contains(fmt.Sprint(err), "--allow-untrained") {
+		t.Errorf("the error is %v, expected one that names --allow-untrained", err)
+	}
+}
+
 func TestMeasureWithoutWeatherNeedsItsFlagOnce(t *testing.T) {
 	status, backup, _ := newUntrainedCluster(t, 1)
 	if _, err := (MeasureOptions{}).newRequest(status, backup, nil, measurementStart); !strings.Contains(fmt.Sprint(err), "--allow-no-weather") {
