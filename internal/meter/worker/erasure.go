@@ -103,8 +103,9 @@ func EraseHistory(stateDirectory string, now, readFrom time.Time) error {
 	return store.SaveJSON(filepath.Join(stateDirectory, reportName), &Report{CheckedAt: report.CheckedAt})
 }
 
-func removeHistory(stateDirectory string) (err error) {
-	for _, name := range []string{historyName, tailName, headerName} {
+func removeHistory(stateDirectory string) error {
+	err := removeTitledHeader(stateDirectory)
+	for _, name := range []string{historyName, tailName} {
 		err = errors.Join(err, vfs.RemoveWithTemporaryFiles(filepath.Join(stateDirectory, name)))
 	}
 	return err

@@ -131,6 +131,22 @@ func TestHeaderOfTimestampsIsNotReused(t *testing.T) {
 	f.expectHours(24)
 }
 
+func TestFileWithoutAHeaderIsReadAfterAnErasure(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		f, rows := newHomeFixture(t), listRows(3, 15*time.Minute, formatQuarterHour)
+		f.replaceRows(readingsHeader, rows[:96])
+		f.replaceRows("", rows[96:192])
+		if requireNoError(t, EraseHistory(f.StateDirectory, f.now, midnight.AddDate(0, 0, -1))); isRestarted {
+			f.restartWorker()
+		}
+		f.replaceRows("", rows[96:240])
+		f.restartWorker()
+		f.replaceRows("", rows[96:])
+		f.expectHours(24)
+	}
+}
+
 func TestErasureRemovesTheStoredHeader(t *testing.T) {
 	t.Parallel()
 	f := newHomeFixture(t)

@@ -50,7 +50,10 @@ func (f *historyFile) applyErasure(latest erasure, options *Options) (isErased b
 	if f.erasure = latest; latest.id == 0 || latest.id == f.erasureID {
 		return false
 	}
-	f.history, f.tailRows, f.header, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, nil, true
+	f.history, f.tailRows, f.isUnsaved = history{erasureID: latest.id}, readings.TailRows{}, true
+	if hasTitles(f.header) {
+		f.header = nil
+	}
 	f.selectSettings(options, time.Time{})
 	return true
 }
