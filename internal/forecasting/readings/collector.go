@@ -118,8 +118,7 @@ type collector struct {
 	startColumn, declaredTimestamps string
 	// isChangeLog means that the table has a row for each change of a value.
 	isChangeLog bool
-	// isFirstLineTorn is the result of that function for a file without a header.
-	isFirstLineTorn bool
+	firstLine   firstLine
 	// columnSuffixes holds what the value columns append to the names in the channel column.
 	columnSuffixes []string
 	// numberCounts counts the rows with the interval numbers 0 and 1.
@@ -281,6 +280,7 @@ func (c *collector) finish() (*File, error) {
 		return c.buildFile()
 	}
 	m := c.meters[0]
+	c.dropDetachedFirstRow(m)
 	if location, hasRows := c.dropErasedRows(m); !hasRows {
 		return newEmptyFile(location), nil
 	}

@@ -23,7 +23,7 @@ func readDelimited(text *csvfile.Text, c *collector) error {
 		err    error
 	)
 	if stored := c.previousTail.Header; len(stored) > 0 && lacksHeader(text, stored, &c.Options) {
-		c.isFirstLineTorn = isFirstLineTorn(text.Head)
+		c.firstLine = inspectFirstLine(text.Head, stored, &c.Options)
 		rows, err = text.UseHeader(stored, search.isHeader)
 	} else {
 		second = findSecondHeader(text, &c.Options)

@@ -120,7 +120,9 @@ func (t *tableReader) isDamagedHeader(row []string) bool {
 		u := inferUnit(row[last]) // kW is a prefix of kWh.
 		return u == unit{} || u == inferUnit(t.names[last])
 	}
-	return strings.HasSuffix(text, header) && !slices.ContainsFunc(t.values, func(column valueColumn) bool { return column.index == 0 }) ||
+	// Another prefix than a number may change the unit of a first value column, as from wh to kwh.
+	prefix, hasHeader := strings.CutSuffix(text, header)
+	return hasHeader && (valueEndPattern.MatchString(prefix) || !slices.ContainsFunc(t.values, func(column valueColumn) bool { return column.index == 0 })) ||
 		t.time != absent && slices.ContainsFunc(row, func(cell string) bool {
 			_, isNumber := csvfile.ParseDecimal(strings.Replace(cell, ",", ".", 1))
 			return csvfile.StartsWithDate(cell) || isNumber && (!t.isWide() || strings.ContainsAny(cell, ".,"))

@@ -27,6 +27,8 @@ const (
 	minIsolationMinutes = minutesPerDay
 	// maxWriteDuration is how long a program may pause within a line.
 	maxWriteDuration = 5 * time.Second
+	// minWriteBufferSize divides the usual sizes of write buffers and of pages. A buffered program pauses wherever one ends.
+	minWriteBufferSize = 512
 )
 
 // Home is the content of one home's readings file.
@@ -79,8 +81,8 @@ type Home struct {
 //
 // A few faulty rows give warnings instead of an error: of two values for one interval the later line
 // wins, and a row is skipped if it is unreadable, starts after now, or is dated far after all others.
-// So is a last line without a line break, if the file changed just before now. A zero now disables the
-// comparison with the rows, and counts as such a change.
+// So is a last line without a line break, if the file changed just before now or ends with a write buffer.
+// A zero now disables the comparison with the rows, and counts as such a change.
 //
 // The error wraps [ErrNoReadings] if the file has no values yet, and ctx.Err() if ctx is canceled,
 // which stops the work within milliseconds.
@@ -90,13 +92,14 @@ func LoadGrowingFile(ctx context.Context, path string, options Options, now time
 	if err != nil {
 		return nil, fmt.Errorf("readings: %w", err)
 	}
-	s.mayBeWriting = s.now.IsZero() || s.now.Sub(info.ModTime()).Abs() < maxWriteDuration
+	isRecent := s.now.IsZero() || s.now.Sub(info.ModTime()).Abs() < maxWriteDuration
+	s.mayBeWriting = isRecent || info.Size()%minWriteBufferSize == 0
 	file, err := loadFile(path, s)
 	if err != nil {
 		return nil, err
 	}
 	home := file.newHome()
-	home.IsProvisional = s.mayBeWriting && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
+	home.IsProvisional = isRecent && slices.ContainsFunc(file.warnings, func(w Warning) bool { return w.Kind == WarningIncompleteLine })
 	return home, nil
 }
 

@@ -98,7 +98,7 @@ type settings struct {
 	now          time.Time
 	// isWindow is set by ReadWindow.
 	isWindow bool
-	// mayBeWriting means that a growing file changed just now, so that its last line may be incomplete.
+	// mayBeWriting means that a growing file changed just now, or ends at the bound of a write buffer, so that its last line may be incomplete.
 	mayBeWriting bool
 	// excludedLine and recordDecidingLine are set by readGrowingFile.
 	excludedLine       int

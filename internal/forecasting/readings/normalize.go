@@ -52,7 +52,7 @@ func (c *collector) buildFile() (*File, error) {
 		}
 		var uncertainHours []int32
 		if c.isGrowing { // The file has one meter.
-			uncertainHours = c.listHoursBeforeSinglePasses(m)
+			uncertainHours = append(c.listHoursBeforeSinglePasses(m), c.markTruncatedTailRow(m)...)
 			file.firstCoveredHour, file.firstReliableHour = c.findFirstCoveredHour(m), findFirstRowHour(m)+1
 			file.rowHours, file.lateLines, file.sparseHours = m.rowHours, m.lateLines, m.sparseHours
 			uncoveredCount, _ := slices.BinarySearch(file.rowHours, file.firstCoveredHour)

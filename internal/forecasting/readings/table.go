@@ -121,10 +121,10 @@ func newTableReader(rows *csvfile.Rows, c *collector) (*tableReader, error) {
 func (t *tableReader) visitRow(row []string, err error) error {
 	c, line := t.collector, t.rows.Line
 	if c.mayBeWriting && t.rows.IsUnterminated() {
-		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped until it ends with a line break or the file stops changing")
+		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped for now; end it with a line break if it is complete")
 		return nil
 	}
-	if c.isFirstLineTorn && line == 1 {
+	if line == 1 && c.firstLine.inspectCells(row, t.layout) { // Only a file without a header has a row in that line.
 		c.addWarning(WarningUnreadableRow, 1, "the row is skipped: a truncation of the file has cut off its start")
 		return nil
 	}

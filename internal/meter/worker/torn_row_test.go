@@ -1,0 +1,99 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"blindcohort/internal/forecasting/readings"
+)
+
+func TestValueThatATruncationSplitsLeavesNoWrongHour(t *testing.T) {
+	t.Parallel()
+	for _, values := range []string{readings.PerInterval, readings.Cumulative} {
+		for _, step := range []time.Duration{20 * time.Minute, time.Hour} {
+			for header, suffix := range map[string]string{"timestamp,wh\n": "\n", "timestamp,wh,voltage\n": ",230\n", "timestamp,wh,note\n": "\n"} {
+				rows := listRows(2, step, func(start time.Time) string {
+					if values == readings.Cumulative {
+						return fmt.Sprintf("%s,%.3f%s", start.Format(time.RFC3339), 1e6+1000*start.Sub(midnight).Hours(), suffix)
+					}
+					return fmt.Sprintf("%s,%.3f%s", start.Format(time.RFC3339), 1000*step.Hours(), suffix)
+				})
+				f, index := newHomeFixture(t), len(rows)/2-1
+				f.Readings.Values = values
+				f.restartWorker()
+				// The value before the last row has no decimals, so the truncated one looks complete.
+				rows[index-1] = strings.Split(rows[index-1], ".")[0] + suffix
+				size := strings.IndexByte(rows[index], ',') + 3
+				f.replaceRows(header, append(slices.Clone(rows[:index]), rows[index][:size]))
+				for _, end := range []int{index + 2, len(rows)} {
+					f.restartWorker()
+					f.replaceRows(rows[index][size:], rows[index+1:end])
+				}
+				expectedCount := 47
+				if values == readings.Cumulative { // The last reading ends no hour, and one at the bound of two hours voids both.
+					expectedCount = 46 - int(step/time.Hour)
+				}
+				f.expectHours(expectedCount)
+			}
+		}
+	}
+}
+
+func TestLastLineAtTheEndOfABufferIsNotUsed(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	text := "timestamp,wh\n" + strings.TrimSuffix(strings.Join(rows[:24], ""), "00\n")
+	f := newHomeFixture(t)
+	f.replaceRows(strings.Repeat("\n", 4096-len(text))+text, nil)
+	if f.expectHours(23); f.file.IsProvisional {
+		t.Error("IsProvisional is true, so every refresh reads the unchanged file")
+	}
+	f.replaceRows("timestamp,wh\n", rows[24:])
+	f.expectHours(47)
+}
+
+func TestTornDayChangesNoHourOfAnotherDay(t *testing.T) {
+	t.Parallel()
+	var rows []string
+	for _, r := range listReadings(time.Date(2022, time.May, 1, 0, 0, 0, 0, time.UTC), time.Date(2022, time.June, 3, 0, 0, 0, 0, time.UTC), time.Hour) {
+		rows = append(rows, r.Start.Format("2.1.2006 15:04")+",1\n")
+	}
+	for _, intervalMinutes := range []int{0, 60} {
+		for _, index := range []int{30*24 + 5, 31*24 - 1} {
+			for _, end := range []int{index + 1, len(rows)} {
+				f := newHomeFixture(t)
+				f.Readings.IntervalMinutes = intervalMinutes
+				f.selectZone("UTC")
+				f.replaceRows(readingsHeader, rows[:index])
+				tornRow := strings.Replace(rows[index][1:], ",1", ",5", 1)
+				f.replaceRows(tornRow, rows[index+1:end])
+				f.replaceRows(tornRow, rows[index+1:])
+				f.expectHours(len(rows) - 1)
+			}
+		}
+	}
+}
+
+func TestTornTimeOfDayChangesNoOtherHour(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format("15:04,2006-01-02") + ",1\n" })
+	f := newHomeFixture(t)
+	f.Readings.IntervalMinutes = 60
+	f.selectZone("America/Phoenix")
+	f.replaceRows("time,date,kwh\n", rows[:9])
+	f.replaceRows(strings.Replace(rows[9][3:], ",1", ",5", 1), rows[10:])
+	f.expectHours(47)
+}
+
+func TestHeaderAfterATornValueInTheFirstColumnIsSkipped(t *testing.T) {
+	t.Parallel()
+	const header = "kwh,timestamp\n"
+	rows := listRows(2, time.Hour, func(start time.Time) string { return "1.0," + start.Format(time.RFC3339) + "\n" })
+	rows[24] = "1." + header + rows[24]
+	f := newHomeFixture(t)
+	f.replaceRows(header, rows)
+	f.expectHours(48)
+}
