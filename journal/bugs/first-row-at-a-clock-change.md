@@ -15,7 +15,7 @@ since the previous winter, with `--interval-minutes`; and in a sparse channel, w
 | Skip it on weekend nights | That is a guess at the database, and still hits files that start at midnight on a Sunday |
 | Take the earlier offset of the matching zone | Lagos has Berlin's winter offset and no change, so its hour would be wrong |
 
-**Cost.** A right first hour is missing at about 70 pairs of an instant and an offset a year, if the change was that of another zone. A meter does not warn of it, because after a trim its history has that hour.
+**Cost.** A right first hour is missing at about 60 pairs of an instant and an offset a year, if the change was that of another zone. A meter does not warn of it, because after a trim its history has that hour.
 A change that the program's database lacks is not recognized, as with `--time-zone`.
 
 **Tests.** `TestFirstRowThatEndsAtAClockChangeGivesNoWrongHour`, `TestEndAtAClockChangeAfterAnOutageOfMonthsGivesNoWrongHour` and `TestSparseRowThatEndsAtAClockChangeTakesTheOffsetOfAnotherChannel`.
