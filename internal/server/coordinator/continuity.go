@@ -62,15 +62,20 @@ func (d *driver) observeCoordinator(state *State) *observations {
 	observed := &observations{
 		now:              now,
 		termStart:        now.Round(0).Add(-now.Sub(d.startTime)),
-		clock:            d.monitor.readMajorityClock(d.memberID, now),
 		hasComparedShard: d.hasComparedShard.Load() || len(state.shards) == 0,
 	}
+	isContinuityKnown := true
 	// A loss of state ends the term, so only the inherited version is in doubt, and one proof suffices.
 	if version := state.bundle.Version; uint64(version) < d.firstCertainVersion.Load() {
 		isContinuous, isKnown := checkContinuity(new(d.monitor.getGroup(control.CoordinatorGroup)), version)
-		if observed.mayHaveForgottenSteps, observed.clock.isUnknown = !isContinuous, observed.clock.isUnknown || !isKnown; isContinuous {
+		if observed.mayHaveForgottenSteps, isContinuityKnown = !isContinuous, isKnown; isContinuous {
 			d.firstCertainVersion.Store(uint64(version))
 		}
 	}
+	if !observed.mayHaveForgottenSteps { // a forgotten version can follow a change of a clock that is later than its sample
+		d.monitor.adoptSamples(&d.peerClocks)
+	}
+	observed.clock = d.monitor.readMajorityClock(d.memberID, now)
+	observed.clock.isUnknown = observed.clock.isUnknown || !isContinuityKnown
 	return observed
 }

@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"blindcohort/internal/authority"
+	"blindcohort/internal/protocol"
+	"blindcohort/internal/protocol/control"
+	"blindcohort/internal/protocol/identity"
+	"blindcohort/internal/replica"
+	"blindcohort/internal/server/httpapi"
+	"blindcohort/internal/server/machine"
+	"blindcohort/internal/tests/nettest"
+)
+
+// votersLog is the log of member 1, which does not serve.
+type votersLog struct {
+	machine.Log
+	members []replica.Member
+}
+
+func (l votersLog) GetStatus() replica.Status { return replica.Status{ID: 1, Members: l.members} }
+
+// clockFailover describes the failure of member 3, and how far the clocks of members 2 and 3 are ahead of member 1's.
+type clockFailover struct {
+	survivorOffset, failedOffset time.Duration
+	suspensionTime               time.Duration // of member 1, after the failure
+	hasRestarted                 bool          // both survivors, since the current version
+}
+
+// observe returns the observations of member 1 as the leader, a minute after the failure.
+func (f clockFailover) observe(t *testing.T) *observations {
+	members := []replica.Member{{ID: 1, PeerAddress: "1.invalid:1"}, {ID: 2, PeerAddress: "2.invalid:1"}, {ID: 3, PeerAddress: "3.invalid:1"}}
+	issuer, err := authority.New()
+	requireNoError(err)
+	certificate, err := issuer.IssueServer("test")
+	requireNoError(err)
+	node, err := identity.ParseNode(certificate, issuer.GetTrust())
+	requireNoError(err)
+	state, firstObservedRound := newOpenState(), protocol.RoundID(1)
+	if f.hasRestarted {
+		firstObservedRound = state.bundle.Version + 1
+	}
+	var hasFailed atomic.Bool
+	networks, servers := map[string]*nettest.Network{}, map[string]*http.Server{}
+	for _, member := range members {
+		mux, network := http.NewServeMux(), nettest.NewNetwork(0)
+		httpapi.NewRouter(mux)(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error {
+			offset := map[uint64]time.Duration{2: f.survivorOffset, 3: f.failedOffset}[member.ID]
+			if hasFailed.Load() && member.ID == 2 {
+				offset += f.suspensionTime
+			}
+			return call.WriteJSON(&control.ReplicaStatus{Group: control.CoordinatorGroup, ID: member.ID, Time: time.Now().Add(offset), FirstObservedRound: firstObservedRound})
+		})
+		server := &http.Server{Handler: mux}
+		networks[member.PeerAddress], servers[member.PeerAddress] = network, server
+		go func() { _ = server.Serve(tls.NewListener(network, node.NewPublicTLS())) }()
+		defer server.Close()
+	}
+	peers := control.NewClient(issuer.GetTrust().NewClientTLS(), func(ctx context.Context, address string) (net.Conn, error) {
+		if hasFailed.Load() && address == members[2].PeerAddress {
+			return nil, syscall.ECONNREFUSED
+		}
+		return networks[address].Dial(ctx, address)
+	})
+	defer peers.Close()
+	s := NewService(identity.PublicKey{}, peers, slog.New(slog.DiscardHandler))
+	s.Attach(votersLog{members: members})
+	d := &driver{Service: s, memberID: 1, monitor: &monitor{peers: peers, publisher: s.publisher, groups: map[string]*monitoredGroup{}}}
+	d.firstCertainVersion.Store(uint64(state.bundle.Version + 1))
+	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer d.monitor.tasks.Wait()
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { s.Run(ctx) })
+	time.Sleep(5*time.Second + clockSampleInterval/2)
+	hasFailed.Store(true)
+	_ = servers[members[2].PeerAddress].Close()
+	time.Sleep(time.Minute)
+	d.monitor.trackGroup(ctx, control.CoordinatorGroup, members)
+	time.Sleep(5 * time.Second)
+	return d.observeCoordinator(state)
+}
+
+func TestNewLeaderKnowsTheClockOfAFailedReplica(t *testing.T) {
+	for name, test := range map[string]struct{ survivorOffset, failedOffset, expectedOffset time.Duration }{
+		"the follower is behind":      {-24 * time.Hour, 0, 0},
+		"the follower is ahead":       {24 * time.Hour, 0, 0},
+		"the leader is behind":        {24 * time.Hour, 24 * time.Hour, 24 * time.Hour},
+		"the leader is ahead":         {-24 * time.Hour, -24 * time.Hour, -24 * time.Hour},
+		"the failed replica is ahead": {0, 24 * time.Hour, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			observed := clockFailover{survivorOffset: test.survivorOffset, failedOffset: test.failedOffset}.observe(t)
+			if expected := (majorityClock{minOffset: test.expectedOffset, maxOffset: test.expectedOffset}); observed.clock != expected {
+				t.Errorf("%s: the clock is %+v, expected %+v", name, observed.clock, expected)
+			}
+		})
+	}
+}
+
+func TestLeaderThatMayHaveForgottenStepsUsesNoEarlierClockSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observed := clockFailover{survivorOffset: time.Hour, hasRestarted: true}.observe(t)
+		if expected := (majorityClock{maxOffset: time.Hour}); !observed.mayHaveForgottenSteps || observed.clock != expected {
+			t.Errorf("mayHaveForgottenSteps is %v and the clock is %+v, expected true and %+v", observed.mayHaveForgottenSteps, observed.clock, expected)
+		}
+	})
+}
+
+func TestSuspendedReplicaUsesNoEarlierClockSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if clock, expected := (clockFailover{suspensionTime: 2 * time.Hour}).observe(t).clock, (majorityClock{maxOffset: 2 * time.Hour}); clock != expected {
+			t.Errorf("the clock is %+v, expected %+v", clock, expected)
+		}
+	})
+}
+
+// The leader's poll is the first that member 2 answers after the suspension.
+func TestLeaderAdoptsNoSampleBeforeItHasNoticedItsSuspension(t *testing.T) {
+	members, now := []replica.Member{{ID: 2}, {ID: 3}}, time.Now()
+	var earlier peerClocks
+	for _, member := range members {
+		earlier.addSample(member, newClockSample(now, 0))
+	}
+	replicas := []monitoredReplica{{clock: newClockSample(now, 2*time.Hour)}, {status: control.MemberStatus{Error: "connection refused"}}}
+	m := &monitor{groups: map[string]*monitoredGroup{control.CoordinatorGroup: {members: members, replicas: replicas}}}
+	if m.adoptSamples(&earlier); !replicas[1].clock.reading.IsZero() {
+		t.Errorf("the failed replica has the sample %+v, expected none", replicas[1].clock)
+	}
+}
