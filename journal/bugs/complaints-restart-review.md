@@ -21,4 +21,14 @@ one before it with thirteen. `TestComplaintDiscardsADealAfterEarlierDiscards` gu
 
 A fix needs a complaint that proves a failed decryption, which changes the encryption of shares. It would leave 19 restarts.
 
+**Why wire version 5 has no fix.** A false complaint and a cheated member's have the same bytes, and need opposite actions. A member that disclosed its private HPKE key would open its shares of all
+20 deals, and so give 19 colluders their twentieth share. Disclosing one deal's shared secret needs a new message, and a proof by each dealer that it has not copied another's encapsulated key. An optional proof does not help either: key holders of release 39375743 send none, so a stolen key would omit it too.
+A later review of the code considered cheaper restarts instead, and built none. Its times are computed for 1 Mbit/s, not measured.
+
+| Option | Result | Why not |
+|---|---|---|
+| Do not count restarts toward the round timeout | The key's deadline of 90 minutes allows about 53 restarts, so 18 keys still fail the round | Fewer keys could then delay the charge until 30 minutes before the shares expire. An outage that a round survives today would then lose it after the charge |
+| Upload further deals during the review | 73 s per restart instead of 100, so 17 keys | A member deals only before the review (`IsDealNeeded`), so it also needs new key holders |
+| Ask three dealers per restart, and wait for all of them | 51 s per restart, so 57 restarts take 49 minutes | That holds only for equal links, and fails again at 800 kbit/s. It needs another timer, which the stolen keys among those dealers can use |
+
 **Test.** `TestKnownIssueComplaintsWithoutProofRestartTheReview`.

@@ -20,5 +20,10 @@ With 600 meters on links of 200 kbit/s, a round took 361 s instead of 354 s (one
 **What remains.** More than 30 members that miss both limits count as lost, although they are not. With the reference set and a check-in of one minute, that takes links below about 110 kbit/s.
 `TestKnownIssueDealThatCheatsMembersBeyondTheReviewTimeoutIsKept` shows it. Only shares that the coordinator can verify would remove the timeout.
 
+**Why wire version 5 has no fix.** Only its recipient can verify a share, so until a member answers, the coordinator has the same input for an honest deal and a cheating one. The cases need opposite actions:
+with 60 acceptances and 40 silent members, an honest round must continue, because the system tolerates those losses, and a cheated one must wait. For members that are cut off, the coordinator sees nothing else at all.
+For slow ones it sees their downloads, but one stolen key can produce that sight beside 30 lost members, so a longer timeout lets it delay each of its reviews. A late complaint cannot replace the deal either, because a member signs one
+certificate per round. Replacing the committee on a late complaint would let any one stolen key do so. A fix therefore needs shares with a proof of correct encryption, which is a new format of the deal. None was built.
+
 **Tests.** `TestDealThatCheatsSlowMembersIsDiscarded`, `TestDealDownloadCountsWhileItProgresses`, and on real servers `TestRoundSurvivesADealerThatCheatsFortySlowMembers`.
 The last takes 30 s, and without the fix had not ended after 100 s.
