@@ -112,9 +112,20 @@ func (c *collector) markSinglePasses(ch *channel) {
 				c.addWarning(WarningIgnoredData, pass[position].line, "the hour that the clocks repeat occurs once, so this row has no certain time and is skipped")
 				pass[position].value = math.NaN()
 			}
+		} else if pair := ch.samples[startIndex:index]; hasSecondPass && c.Values != Cumulative && hasLateRow(pair, s) {
+			c.addWarning(WarningIgnoredData, pair[1].line, "this late row and that of line %d may each be either pass of the hour that the clocks repeat, so their hours are missing", pair[0].line)
+			pair[0].value, pair[1].value = math.NaN(), math.NaN()
+			if s.getSecond()-pair[1].getSecond() <= maxSegmentSeconds { // It ends the second pass, which would otherwise stand for both.
+				ch.samples[index].value = math.NaN()
+			}
 		}
 		startIndex, hasSecondPass = index+1, false
 	}
+}
+
+// hasLateRow reports whether the rows of a repeated hour are two different ones, between whose lines next has been written.
+func hasLateRow(rows []sample, next sample) bool {
+	return len(rows) == 2 && rows[0].value != rows[1].value && rows[0].line < next.line && next.line < rows[1].line
 }
 
 // findNextRepetition returns the UTC minutes at which both passes start, if the next change after utcMinute sets the clocks back.

@@ -62,7 +62,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.
 	mayBeEnd := c.Timestamps == IntervalEnd || c.Values == Cumulative
 	samples = c.removeResentRows(samples)
-	repeated := repeatedHour{occurrenceCounts: map[int64]int{}}
+	repeated := repeatedHour{occurrenceCounts: map[int64]int{}, secondPassValues: map[int64]float64{}}
 	converted := samples[:0]
 	var skippedErr error
 	for index, s := range samples {
@@ -138,6 +138,8 @@ func (z *zoneCache) isBeforeTransition(converted, samples []sample) bool {
 // repeatedHour tells the two passes of a repeated hour apart by the order of the rows.
 type repeatedHour struct {
 	occurrenceCounts map[int64]int // by the second on the clock
+	// secondPassValues has the times that have first occurred in the second pass.
+	secondPassValues map[int64]float64
 	hasSecondPass    bool
 	// last is the previous sample in a repeated hour, and hasRestarted says that it was in the second pass
 	// because the time had gone back.
@@ -160,6 +162,11 @@ func (r *repeatedHour) isSecondPass(samples []sample, index int) bool {
 	r.last, r.lastIndex = s, index
 	r.occurrenceCounts[s.getSecond()]++
 	isSecond := r.hasRestarted || r.occurrenceCounts[s.getSecond()]%2 == 0
+	if value, isTaken := r.secondPassValues[s.getSecond()]; isTaken && !r.hasRestarted && r.occurrenceCounts[s.getSecond()] == 2 && !s.isMissing() && s.value != value {
+		isSecond = false // The row is the late one of the first pass.
+	} else if isSecond && r.occurrenceCounts[s.getSecond()] == 1 {
+		r.secondPassValues[s.getSecond()] = s.value
+	}
 	r.hasSecondPass = r.hasSecondPass || isSecond
 	return isSecond
 }
