@@ -106,3 +106,16 @@ func TestReleasedDirectoryCountsAsACopy(t *testing.T) {
 	_, err := registry.StartTask(newPolicy(4, 1e-7), TaskOptions{Budget: BudgetRaise})
 	expectUnconfirmedCopy(t, "a new task", err)
 }
+
+func TestUndoneTaskKeepsTheStatusOfTheDirectory(t *testing.T) {
+	original, _ := newRegistryWithCopy(t)
+	for registry, isComplete := range map[*Registry]bool{original: true, openUnconfirmedCopy(t, original): false} {
+		reopenRegistry(t, registry)
+		registry.AssumeComplete()
+		startTask(registry)
+		releasedtest.Check(t, registry.UndoTaskChanges())
+		if reopenRegistry(t, registry); registry.IsComplete() != isComplete {
+			t.Errorf("IsComplete is %v after the undo, expected %v", registry.IsComplete(), isComplete)
+		}
+	}
+}

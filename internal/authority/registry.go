@@ -22,7 +22,8 @@ type Registry struct {
 	lock      io.Closer
 	status    directoryStatus
 	// originalTasks is the tasks file at the time of opening. It is nil if unreadable, or once another file has changed.
-	originalTasks []byte
+	originalTasks  []byte
+	originalStatus directoryStatus
 }
 
 // OpenRegistry opens and locks a directory made by [Create].
@@ -43,15 +44,16 @@ func OpenRegistry(directory string) (*Registry, error) {
 	}
 	vfs.RemoveAbandonedFiles(filepath.Join(directory, keyFileName))          // few commands write it again
 	originalTasks, _ := os.ReadFile(filepath.Join(directory, tasksFileName)) // loadState reports the error
-	return &Registry{authority: authority, directory: directory, lock: lock, status: status, originalTasks: originalTasks}, nil
+	return &Registry{authority: authority, directory: directory, lock: lock, status: status, originalTasks: originalTasks, originalStatus: status}, nil
 }
 
-// UndoTaskChanges restores the policy, the revocations and the lease of the time of opening. It is safe only
+// UndoTaskChanges restores the policy, the revocations, the lease and the status of the time of opening. It is safe only
 // if no task that was signed since then has left the process.
 func (r *Registry) UndoTaskChanges() error {
 	if r.originalTasks == nil {
 		return errors.New("other files of the directory depend on the change")
 	}
+	r.status = r.originalStatus
 	return r.writeFile(tasksFileName, r.originalTasks)
 }
 

@@ -78,6 +78,9 @@ func (s offlineSession) readAllFiles() map[string]string {
 			return err
 		}
 		content, err := os.ReadFile(path)
+		if entry.Name() == "fingerprint" { // its status; an undone change restores a file's content, and not its inode
+			content, _, _ = bytes.Cut(content, []byte("\n"))
+		}
 		files[path] = string(content)
 		return err
 	}))

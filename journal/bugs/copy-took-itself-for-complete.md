@@ -44,5 +44,6 @@ These were only argued.
 `authority task` and its new seed.
 
 **Tests.** `TestCopySignsNoPolicyBeforeItsConfirmation`, `TestCopyIssuesNoCredentialUnderAPublicSeed`, `TestCopyRevokesOnlyFilesBeforeItsConfirmation`, `TestFilesThatAreRestoredInPlaceCountAsACopy`,
-`TestReleasedDirectoryCountsAsACopy` and `TestRestoredAuthoritySignsOnlyAfterItsConfirmation`. The earlier tests of copies now confirm theirs, so they test an undetected one. So do
+`TestReleasedDirectoryCountsAsACopy`, `TestUndoneTaskKeepsTheStatusOfTheDirectory` and `TestRestoredAuthoritySignsOnlyAfterItsConfirmation`. The earlier tests of copies now confirm theirs, so they test an undetected one. So do
 `TestKnownIssueCopyShrinksThePolicyBelowAnUnknownEnrollment`, `TestKnownIssueCopyEnrollsKeysAfterTheirSeed` and `TestKnownIssueCopyWithAnEarlierClockMissesARenewedCertificate`.
+The check that a refused command changes no file compares only the fingerprint's status line, because an undone change has a new inode.
