@@ -30,13 +30,17 @@ func DescribeRole(member *control.MemberStatus) (role, cause string) {
 	return "follower", ""
 }
 
-// SumDuration returns the time that a finished round took.
+// SumDuration returns the time that a finished round took. Its phases lack the time before the last start of the leader's process.
 func SumDuration(summary *control.RoundSummary) time.Duration {
 	seconds := 0.0
 	for _, phase := range summary.Phases {
 		seconds += phase.Seconds
 	}
-	return time.Duration(seconds * float64(time.Second))
+	duration := time.Duration(seconds * float64(time.Second))
+	if summary.OpeningUnixNano == 0 || summary.EndUnixNano == 0 {
+		return duration
+	}
+	return max(duration, time.Duration(summary.EndUnixNano-summary.OpeningUnixNano))
 }
 
 // FormatDuration returns [SumDuration] as text. A round that the coordinator has forgotten has no timing.
