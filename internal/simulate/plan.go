@@ -199,11 +199,11 @@ func newSchedule(s *scenario.Scenario, round int) control.Schedule {
 
 // computeRoundTimeout returns the time after which the driver abandons a round. The servers do not know it.
 func computeRoundTimeout(s *scenario.Scenario, round int) time.Duration {
-	const committeeTime, maxMeterCPUTime = 3 * time.Minute, 50 * time.Millisecond
+	const committeeTime, maxQuietPeriod, maxMeterCPUTime = 3 * time.Minute, 5 * time.Minute, 50 * time.Millisecond
 	var longestFault time.Duration
 	for _, fault := range s.Faults {
 		longestFault = max(longestFault, fault.Delay+fault.Duration)
 	}
 	schedule, computeTime := newSchedule(s, round), time.Duration(s.ScaleToSample(s.OnlineCount.GetValue(round)))*maxMeterCPUTime/time.Duration(runtime.NumCPU())
-	return schedule.CheckInWindow + schedule.UploadWindow + committeeTime + computeTime + 2*longestFault
+	return schedule.CheckInWindow + schedule.UploadWindow + maxQuietPeriod + committeeTime + computeTime + 2*longestFault
 }

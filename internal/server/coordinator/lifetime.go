@@ -10,8 +10,8 @@ import (
 )
 
 // Key holders erase their secrets at the task's share lifetime, after which no upload can be decrypted. Replicas therefore stop
-// serving the round key at three quarters of it, the uploads close at seven eighths, and the round ends with it. All three
-// deadlines count from the stored opening time, so no fault moves them.
+// serving the round key at three quarters of it, uploads that have their minimum close at seven eighths, and the round ends with it.
+// All three deadlines count from the stored opening time, so no fault moves them.
 
 // recordOpeningTime stores the majority's time at the start of the round. A replica's own [timeline]
 // does not survive its restart.
@@ -54,7 +54,7 @@ func (s *State) computeKeyDeadline() int64 {
 // getMaxUploadAge returns the age of a round at which its uploads close at the latest.
 func (s *State) getMaxUploadAge() time.Duration { return s.task.Policy.ShareLifetime / 8 * 7 }
 
-// computeRemainingUploadTime returns the time until the uploads must close, whatever the schedule says.
+// computeRemainingUploadTime returns the time until uploads with their minimum must close, whatever the schedule says.
 func (s *State) computeRemainingUploadTime(observed *observations) time.Duration {
 	return max(s.getMaxUploadAge()-s.measureRoundAge(observed), 0)
 }

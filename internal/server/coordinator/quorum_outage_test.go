@@ -34,7 +34,7 @@ func TestUploadWindowExcludesTheAbsenceOfTheKeyHoldersQuorum(t *testing.T) {
 		"below the minimum":                {uploadCount: 500, returnSeconds: returnSeconds, expected: returnSeconds + 60},
 		"above the minimum":                {uploadCount: 750, returnSeconds: returnSeconds, expected: returnSeconds + 60},
 		"one member is missing":            {uploadCount: 500, presentCount: belowQuorum, returnSeconds: returnSeconds, expected: returnSeconds + 60},
-		"a quorum remains":                 {uploadCount: 500, presentCount: belowQuorum + 1, returnSeconds: returnSeconds, expected: 301},
+		"a quorum remains":                 {uploadCount: 750, presentCount: belowQuorum + 1, returnSeconds: returnSeconds, expected: 226},
 		"lost for good, above the minimum": {uploadCount: 750, returnSeconds: math.Inf(1), expected: 2701},
 		"lost for good, below the minimum": {uploadCount: 500, returnSeconds: math.Inf(1), expected: 3601, isAbandoned: true},
 	} {

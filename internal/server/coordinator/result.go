@@ -50,7 +50,7 @@ func (p *planner) chooseSum(state *State, observed *observations) transition {
 	if err != nil {
 		return newWait("a valid sum from %v", err)
 	}
-	if minCount := state.round.committeeContext.Parameters.GetMinContributorCount(); total.ContributorCount < minCount {
+	if minCount := state.round.getMinContributorCount(); total.ContributorCount < minCount {
 		return transition{command: state.newFinish(control.Refused, fmt.Sprintf("%d meters uploaded, and the noise needs %d", total.ContributorCount, minCount))}
 	}
 	return transition{command: &fixSum{inRound{state.bundle.Version}, *total}}

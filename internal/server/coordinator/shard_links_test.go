@@ -25,7 +25,6 @@ func TestUploadWindowExcludesTheFailureOfAShardsPublicLink(t *testing.T) {
 		"above the minimum":                {750, 1, 5, repairSeconds, repairSeconds + 60, false},
 		"lost for good, above the minimum": {750, 1, 5, never, 2701, false},
 		"lost for good, below the minimum": {500, 1, 5, never, 3601, true},
-		"dropouts, below the minimum":      {500, 30, never, never, 301, false},
 		"dropouts, above the minimum":      {750, 30, never, never, 226, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,21 +44,4 @@ func TestUploadWindowExcludesTheFailureOfAShardsPublicLink(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The link fails 23 s before the window of 300 s ends, and returns 10 s after it. The other meters would upload 5 s later.
-func TestKnownIssueShortLinkFailureAtTheWindowsEndClosesTheUploads(t *testing.T) {
-	const failureSeconds, repairSeconds = 277, 310
-	next, actual := findCommand(newPhaseState(protocol.PhaseUpload), 0, func(seconds float64, observed *observations) {
-		leader := control.ReplicaStatus{ID: 1, IsLeader: true, RosterCount: fleetSize, ReceiptCount: countArrivals(seconds, 5, 500)}
-		if leader.RequestCount = uint64(min(seconds, failureSeconds)); seconds >= repairSeconds {
-			leader.RequestCount++
-		}
-		if seconds >= repairSeconds+5 {
-			leader.ReceiptCount = fleetSize
-		}
-		observed.shards.receiptCount = leader.ReceiptCount
-		observed.shards.available = []control.GroupStatus{{Name: "shard-0", Replicas: []control.MemberStatus{{ReplicaStatus: leader}}}}
-	})
-	checkUploadsClose(t, next, actual, repairSeconds)
 }

@@ -35,7 +35,6 @@ type leader struct {
 type shardRound struct {
 	rosterCount, receiptCount       int
 	maxRosterCount, maxReceiptCount int // while there are faults
-	receiptTime                     time.Time
 	hasLostState                    bool
 }
 
@@ -92,7 +91,7 @@ func (s *simulation) advanceShards() {
 	case state.round.phase == protocol.PhaseCheckIn:
 		round.rosterCount = min(round.rosterCount+arrivalCount, maxRosterCount)
 	case state.round.phase == protocol.PhaseUpload && round.receiptCount < maxReceiptCount && arrivalCount > 0:
-		round.receiptCount, round.receiptTime = min(round.receiptCount+arrivalCount, maxReceiptCount), l.now
+		round.receiptCount = min(round.receiptCount+arrivalCount, maxReceiptCount)
 	}
 }
 
@@ -152,13 +151,13 @@ func (s *simulation) checkProposal(state *State, next command) {
 	round := s.getShardRound(state.bundle.Version)
 	switch next := next.(type) {
 	case *closeUpload:
-		if round.receiptCount < state.round.committeeContext.Parameters.GetMinContributorCount() {
-			s.coverage["too few uploads"]++
-			require(s.leaders.now.Sub(round.receiptTime) >= state.schedule.StallTimeout, "%v is refused while receipts are flowing", state.getCursor())
-		}
+		require(round.receiptCount >= state.round.getMinContributorCount(), "%v is sealed with too few uploads", state.getCursor())
 	case *fixSum:
 		require(round.receiptCount >= state.round.committeeContext.Parameters.GetMinContributorCount(), "%v continues with too few uploads", state.getCursor())
 	case *finishRound:
+		if state.round.phase == protocol.PhaseUpload && round.receiptCount < state.round.getMinContributorCount() {
+			s.coverage["too few uploads"]++
+		}
 		if next.Summary.Outcome == control.Refused {
 			require(round.receiptCount < state.round.committeeContext.Parameters.GetMinContributorCount(), "%v is refused with enough uploads", state.getCursor())
 		}
