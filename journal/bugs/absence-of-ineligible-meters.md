@@ -30,6 +30,6 @@ with an upload and without a connection count as absent.
 **Cost.** A replica's status has a further count. A fleet with over 13% ineligible meters can wait for up to 2 minutes without an absence, if over 13% of its roster have no connection. That needs a whole shard's restart or over 0.5% unreachable meters,
 beside deferred polls or a small roster. With 560 meters and 2% dropouts, it happened after a power cut: 88 meters beside the key holders had no such connection, probably the verifiers.
 An independent tester dropped 6% to 8% of 1,000 or 1,200 meters, of which a quarter were eligible. Without a fault, or with one replica killed or restarted, the uploads of eight rounds took 24 to 48 s.
-After a power cut of all servers, they took 20, 40 and 120 s. The last round had 88 meters without a connection.
+After a power cut of all servers, they took 20, 40 and 120 s. The last round had 88 meters without a connection, which [were the verifiers](verifiers-counted-as-absent.md).
 
 **What remains.** If every absent meter with a receipt was deferred, none is unreachable, and only the meters without an upload lengthen the wait. The last option would cover that.

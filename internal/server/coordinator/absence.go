@@ -11,7 +11,7 @@ import (
 
 // This file detects a long absence of many meters, of which few may lack an upload. The key holders are a random sample of the eligible meters, and poll the
 // coordinator throughout the uploads. Only a recent request shows that one is present, so no deferral, restart or proxy can hide its absence.
-// The other meters show only at the shards; see [countUnconnectedMeters].
+// The other meters show only at the shards; see [roundState.countUnconnectedMeters].
 // journal/bugs/absence-without-socket-evidence.md has the options and the measurements.
 
 const (
@@ -29,12 +29,12 @@ type memberSample struct {
 	// uploadedCount have an upload and were active when the uploads opened, or later. absentCount of them have no recent request.
 	uploadedCount, absentCount int
 	missingCount               int // of those without an upload
-	// unconnectedCount is the result of [countUnconnectedMeters], which replaces a lower estimate from the sample.
+	// unconnectedCount is the result of [roundState.countUnconnectedMeters], which replaces a lower estimate from the sample.
 	unconnectedCount int
 }
 
 func (r *roundState) countMemberSample(observed *observations) (sample memberSample) {
-	sample.unconnectedCount = countUnconnectedMeters(&observed.shards, r.committee.RosterSize)
+	sample.unconnectedCount = r.countUnconnectedMeters(&observed.shards)
 	for index := range r.committee.Tickets {
 		meterID := r.committee.Tickets[index].Vote.Credential.MeterID
 		isOwnVote := func(vote protocol.Vote) bool { return vote.Credential.MeterID == meterID }
@@ -51,12 +51,14 @@ func (r *roundState) countMemberSample(observed *observations) (sample memberSam
 
 // countUnconnectedMeters returns how many ineligible meters with an upload may be absent, because no replica has their polls for the result. Key holders,
 // deferred meters and those that run one round send none either, so that counts only after a shard's restart, or while other meters are unreachable.
-func countUnconnectedMeters(shards *shardTotals, rosterSize int) int {
+func (r *roundState) countUnconnectedMeters(shards *shardTotals) int {
 	pending := &shards.pending
-	if !pending.hasRestartedShard && float64(pending.unreachableCount) <= maxIgnoredFraction*float64(rosterSize) {
+	if pending.restartedShardCount == 0 && float64(pending.unreachableCount) <= maxIgnoredFraction*float64(r.committee.RosterSize) {
 		return 0
 	}
-	return max(min(pending.ineligibleCount, shards.receiptCount-lattice.CommitteeSize-pending.finishedCount+pending.unreachableCount), 0)
+	// A verifier presents no receipt before the seal, so only the connection of its check-in shows it, and a restart has closed that.
+	verifierCount := r.verifierCount * r.rangeCount * pending.restartedShardCount / max(r.shardCount, 1)
+	return max(min(pending.ineligibleCount, shards.receiptCount-lattice.CommitteeSize-verifierCount-pending.finishedCount+pending.unreachableCount), 0)
 }
 
 // computeAbsenceHold returns for how long an absence of key holders holds the uploads. They can return before the charged meters have redialed,

@@ -14,12 +14,12 @@ type finishedMeters struct {
 	hasSeenOpening                  bool
 }
 
-// findClosingTime returns when the uploads end. 97% of the roster upload within 5 s, and every key holder polls. The other
+// findClosingTime takes the number of verifiers, and returns when the uploads end. 97% of the roster upload within 5 s, and every key holder polls. The other
 // 3% are silent unless all replicas have restarted. An absence of 100 s needs a seal after second 120.
-func (f finishedMeters) findClosingTime() float64 {
+func (f finishedMeters) findClosingTime(verifierCount int) float64 {
 	const replicaCount, restartSeconds = 3, 3
 	state := newStateWithMembers()
-	state.round.shardCount = 1
+	state.round.shardCount, state.round.rangeCount, state.round.verifierCount = 1, 1, verifierCount
 	collector := newEvidenceCollector(state, f.hasSeenOpening)
 	_, closingTime := findCommand(state, 0, func(seconds float64, observed *observations) {
 		group := control.GroupStatus{Name: control.FormatShardGroup(0)}
@@ -65,11 +65,18 @@ func TestAbsenceOfOnlyIneligibleMetersHoldsTheUploads(t *testing.T) {
 		"three restarts with 10% ineligible":  {finishedMeters{3, 100, 220, 0, true}, 6},
 		"only the coordinator has restarted":  {finishedMeters{0, 480, 220, 0, false}, 25},
 	} {
-		t.Run(name, func(t *testing.T) { checkClosingTime(t, test.meters.findClosingTime(), test.expected) })
+		t.Run(name, func(t *testing.T) { checkClosingTime(t, test.meters.findClosingTime(0), test.expected) })
+	}
+}
+
+// After a restart of the whole shard, 120 verifiers poll it without their receipts. With 250 connections per replica, every other meter is present.
+func TestVerifiersAreNotAbsentAfterAShardsRestart(t *testing.T) {
+	for finishedCount, expected := range map[int]float64{250: 6, 200: 123} {
+		checkClosingTime(t, finishedMeters{restartedCount: 3, ineligibleCount: 480, finishedCount: finishedCount, hasSeenOpening: true}.findClosingTime(120), expected)
 	}
 }
 
 // 21% of the roster are absent with a receipt, but all of them were deferred with it.
 func TestKnownIssueAbsentIneligibleMetersThatWereAllDeferredAreNotCounted(t *testing.T) {
-	checkClosingTime(t, finishedMeters{ineligibleCount: 480, finishedCount: 220, hasSeenOpening: true}.findClosingTime(), 25)
+	checkClosingTime(t, finishedMeters{ineligibleCount: 480, finishedCount: 220, hasSeenOpening: true}.findClosingTime(0), 25)
 }
