@@ -13,6 +13,6 @@ In a run with 280 kbit/s, the uploads now take 111 s instead of 81, and have 387
 
 **Cost.** Like a replica that keeps restarting, one whose link keeps failing lets slow meters above 1.5% hold the uploads for up to three quarters of `round-timeout`.
 
-**What remains.** A new leader of the coordinator does not know such a failure.
+**What remained.** A new leader of the coordinator did not know such a failure. It [now assumes one](window-ended-the-wait-for-absent-meters.md).
 
 **Test.** `TestFailureOfAReplicaCountsAfterItReturns` in `internal/server/coordinator` fails without the fix in two of its three cases. The third is a control.

@@ -21,5 +21,6 @@ After the window, a seal also needs a request within the last 6 s. Both runs now
 **Cost.** A seal after the window can wait up to 30 s for the next poll. If a shard never has another request, the uploads last for `round-timeout`, or three quarters of it with the minimum. The attestation would have waited for that link too.
 
 **What remains.** The first 36 s of an outage count toward the window. One meter that still reaches the shard hides the failure of the others' link.
+[A later rule](window-ended-the-wait-for-absent-meters.md) keeps the receipts and the quiet period in both cases.
 
 **Test.** `TestUploadWindowExcludesTheFailureOfAShardsPublicLink` in `internal/server/coordinator` fails without the fix in five of its seven cases. The others are controls with dropouts.

@@ -21,6 +21,6 @@ while no key holder was reachable. That breaks the promise that a round below qu
 **Cost.** If a meter is missing and the quorum was absent, the seal follows its return by the usual hold, at most 110 s for a small fleet. A committee that is lost for good during
 the uploads ends its round after an hour without the minimum, and after 105 minutes with it, instead of about 65.
 
-**What remains.** A round is still refused, with its receipted updates, if 60 key holders stay reachable while over 30% of the roster miss the window. The noise needs those meters.
+**What remained.** A round was still refused, with its receipted updates, if 60 key holders stayed reachable while over 30% of the roster missed the window. It [now waits](window-ended-the-wait-for-absent-meters.md) until its deadline.
 
 **Test.** `TestUploadWindowExcludesTheAbsenceOfTheKeyHoldersQuorum` in `internal/server/coordinator` fails without the fix in five of its six cases. The sixth is the control with exactly 60.
