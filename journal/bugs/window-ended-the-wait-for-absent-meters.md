@@ -25,6 +25,8 @@ Three earlier fixes had each paused the window for one kind of outage, so every 
 | Keep the whole period of unreachable meters after the window | 970 s in virtual time, if nearly all are unreachable. It is limited to 2 minutes there |
 | Delete the detection of a silent shard | Not done: above the minimum, it covers failures that outlast the quiet period, in which the attestation would wait for the same link |
 
+In a further run with the default schedule, 45% of 560 meters were cut off for 340 s, while the key holders and the other meters stayed reachable. It was refused with 359 receipts, and now publishes 560.
+
 **Cost.** A round that has lost over 30% of its roster for good is abandoned after an hour, where it was refused after five minutes. `status` names the missing uploads, and `operator abandon` ends the wait.
 An [earlier fix](uplink-outage-outlasted-the-window.md) had rejected that cost, and left the loss of those receipts open. A round whose uploads flow until its window ends, with 25% missing, is sealed after 497 s instead of 309 s in virtual time.
 Rounds that close within the window are unchanged, unless they have stalled below their minimum. The simulator's own timeout is five minutes longer, for the longest quiet period.
