@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"blindcohort/internal/meter/spool"
@@ -78,7 +79,7 @@ func (s *spooler) startProcess() error {
 	return err
 }
 
-// replaceCrashedProcess must run inside a window. Until then, the source's rows wait in the pipe.
+// replaceCrashedProcess also continues a stopped one. It must run inside a window. Until then, the source's rows wait in the pipe.
 func (s *spooler) replaceCrashedProcess() {
 	select {
 	case cause := <-s.crashes:
@@ -87,6 +88,9 @@ func (s *spooler) replaceCrashedProcess() {
 			s.crashes <- err
 		}
 	default:
+		if s.process != nil {
+			_ = s.process.Signal(syscall.SIGCONT) // A stopped spooler would block the source. It may have ended.
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"blindcohort/internal/forecasting/readings"
 	"blindcohort/internal/meter/spool"
@@ -43,6 +44,18 @@ func TestKilledSpoolerIsReplacedAndGetsTheRestOfTheInput(t *testing.T) {
 	if content, err := os.ReadFile(filepath.Join(directory, "lines")); string(content) != "first\nsecond\n" {
 		t.Errorf("the spoolers have read %q with error %v, expected both lines", content, err)
 	}
+}
+
+func TestStoppedSpoolerIsContinued(t *testing.T) {
+	t.Parallel()
+	s, _ := startTestSpooler(t, &Options{StateDirectory: t.TempDir()}, `kill -STOP $$; kill -9 $$`)
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		first := s.process
+		if s.replaceCrashedProcess(); s.process != first {
+			return
+		}
+	}
+	t.Error("the spooler is still stopped after a minute, expected it to run to its end")
 }
 
 func TestStoppingMeterStoresTheBacklogOrReportsIt(t *testing.T) {

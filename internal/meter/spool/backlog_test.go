@@ -139,6 +139,15 @@ func TestReplacementStoresTheBacklog(t *testing.T) {
 	}
 }
 
+func TestReplacementDiscardsARecordWithoutAState(t *testing.T) {
+	stream := newStream(t, nil)
+	_, err := stream.Checkpoint.WriteAt([]byte(row1), ringOffset)
+	requireNoError(t, err)
+	if _, err = openBacklog(stream.Checkpoint, defaultBacklogCapacity); err != nil || HasBacklog(stream.Checkpoint) {
+		t.Errorf("HasBacklog is true or the error is %v, expected an empty backlog", err)
+	}
+}
+
 func TestErasureRemovesOnlyTheEarlierRowsOfTheBacklog(t *testing.T) {
 	for offset, expected := range map[time.Duration]string{0: row2, time.Hour: row1 + row2} { // The latter is from a clock that was ahead.
 		synctest.Test(t, func(t *testing.T) {
