@@ -48,6 +48,9 @@ func TestCheckStartFailsIfTheInterpreterLacksItsScript(t *testing.T) {
 	if err := os.WriteFile("learner.py", []byte("open('charger.csv')\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	if err := os.WriteFile("python", []byte("#!/bin/sh\ncd /no/such/directory && exec python3 \"$@\"\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
 	for text, expectsError := range map[string]bool{
 		"python3 missing.py":               true,
 		"python3.13 -u -I /no/such/path":   true,
@@ -68,6 +71,7 @@ func TestCheckStartFailsIfTheInterpreterLacksItsScript(t *testing.T) {
 		"python3 -X charger.py learner.py": false,
 		"sh -c ./charger.sh":               false,
 		"wrapper ./charger.py":             false,
+		"python elsewhere.py":              false, // A wrapper may change the directory, the user or the root.
 	} {
 		err := CheckStart(strings.Fields("./" + text))
 		if (err != nil) != expectsError || expectsError && !strings.Contains(err.Error(), "cannot read the script") {

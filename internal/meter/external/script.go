@@ -3,8 +3,10 @@ package external
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -39,6 +41,19 @@ func findScript(command []string) string {
 	return ""
 }
 
+// isWrapperScript reports whether program starts with "#!". It may then run its interpreter in another directory or a container.
+func isWrapperScript(program string) bool {
+	path, _ := exec.LookPath(program) // CheckStart reports a missing program.
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var magic [2]byte
+	_, err = io.ReadFull(file, magic[:])
+	return err == nil && string(magic[:]) == "#!"
+}
+
 // checkScript returns an error if the script of command is missing or unreadable. No code of the learner can run then, so the
 // result is as independent of the home as the existence of the program.
 func checkScript(command []string) error {
@@ -50,6 +65,9 @@ func checkScript(command []string) error {
 	if err == nil {
 		_ = script.Close() // it was not written
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		if isWrapperScript(command[0]) {
+			return nil
+		}
 		return fmt.Errorf("cannot read the script of --learner: %w", err)
 	}
 	return nil
