@@ -119,6 +119,8 @@ type collector struct {
 	// isChangeLog means that the table has a row for each change of a value.
 	isChangeLog bool
 	firstLine   firstLine
+	// hasUnterminatedRow means that the last line counts although it has no line break.
+	hasUnterminatedRow bool
 	// columnSuffixes holds what the value columns append to the names in the channel column.
 	columnSuffixes []string
 	// numberCounts counts the rows with the interval numbers 0 and 1.

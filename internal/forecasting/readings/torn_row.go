@@ -50,11 +50,12 @@ func (f *firstLine) inspectCells(row []string, l *layout) (isTorn bool) {
 	return f.isTorn
 }
 
-// markTruncatedTailRow makes faults of the previous load's last values if the file starts with the rest of one of them. It returns
+// markTruncatedTailRow makes faults of the previous load's last values if the file may start with the rest of one of them. It returns
 // the local clock hours that depend on those values. The samples of m are sorted, and not yet joined.
 func (c *collector) markTruncatedTailRow(m *meter) (hours []int32) {
 	previous := &c.previousTail.Rows
-	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || previous.lastSecond >= rows.start { // The previous load may have read this file.
+	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || previous.hasOnlyWholeRows ||
+		previous.lastSecond >= rows.start { // The previous load may have read this file.
 		return nil
 	}
 	previous.channels = slices.Clone(previous.channels)

@@ -55,6 +55,34 @@ func TestLastLineAtTheEndOfABufferIsNotUsed(t *testing.T) {
 	f.expectHours(47)
 }
 
+func TestRestOfAnUnreadRowRemovesNoStoredHour(t *testing.T) {
+	t.Parallel()
+	const header = "timestamp,wh\n"
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	text := header + strings.TrimSuffix(strings.Join(rows[:24], ""), "00\n")
+	for expectedCount, firstContent := range map[int]string{
+		47: strings.Repeat("\n", 4096-len(text)) + text, // The meter skips the start of row 23.
+		44: header + strings.Join(rows[:20], ""),        // The truncation precedes the refresh that would read rows 20 to 22.
+	} {
+		f := newHomeFixture(t)
+		f.replaceRows(firstContent, nil)
+		f.replaceRows("00\n", rows[24:])
+		f.expectHours(expectedCount)
+	}
+}
+
+func TestValueThatATruncationSplitsIsRemovedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,wh\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "00\n"), nil)
+	f.expectStoredHourCount(24)
+	for _, end := range []int{24, 25, len(rows)} {
+		f.replaceRows("00\n", rows[24:end])
+	}
+	f.expectHours(47)
+}
+
 func TestTornDayChangesNoHourOfAnotherDay(t *testing.T) {
 	t.Parallel()
 	var rows []string
