@@ -123,3 +123,37 @@ All 58 are batteries, whose probes are lost in the privacy noise of 6,000 homes.
 | A multiple that grows with the root of that fraction | Not built. By the stated errors, it would refuse most days of a fleet with batteries in which a tenth of the homes is new |
 | Omit only the uncertain groups | Not built. A job that adds up the rows would get a part of the demand |
 | Merge uncertain groups with others | Not built. The groups would change from day to day |
+
+## The error of printed demand
+
+The simulation has 16 seeds of weather, start dates and homes that were not used for tuning, and every fourth day of the following year. The mean of 600 synthetic homes, or of 1,500 holiday homes, stands for a group.
+It has 8,000 uploads in each of three rounds, with the default noise and without encryption. Smaller groups have 600 to 2,000 a round. The added kinds of [the comparison](bugs/short-histories-moved-accepted-days.md) are offices, a steady load and a mix of holiday and standard homes.
+
+Each cell has the percent of the year's days that `forecast` prints for that group alone. Then follow the root mean square and the worst error of a printed day, in percent of the sum of its hours' magnitudes.
+
+| Against the day's readings | A complete year | A quarter has 60 days | All have 90 days |
+|---|---|---|---|
+| Standard | 100: 2.5, 11 | 100: 2.6, 11 | 20: 2.7, 9.0 |
+| Vehicle | 100: 2.7, 9.6 | 100: 2.7, 9.7 | 24: 2.8, 7.0 |
+| Night shift | 100: 2.5, 9.3 | 100: 2.5, 10 | 21: 2.5, 8.2 |
+| Heat pump | 100: 6.5, 27 | 83: 6.7, 25 | 1: 5.1, 9.5 |
+| Storage heater | 100: 8.6, 42 | 77: 8.7, 42 | 0.3: 2.9, 4.3 |
+| Solar | 100: 18, 101 | 39: 18, 93 | 0 |
+| Battery | 100: 36, 224 | 9: 23, 116 | 0 |
+| Holiday home | 100: 19, 53 | 0 | 0 |
+| Standard, 700 a round | 100: 7.0, 25 | 100: 7.8, 27 | 22: 6.3, 21 |
+
+**No history keeps every printed day within 5% of its readings, not even a complete year.** That error is mostly the day's own weather, and in a small group the privacy noise. Short histories add little to it on the days that are printed.
+
+| Root mean square and worst, over the eight kinds | A complete year | A quarter has 60 days | All have 90 days |
+|---|---|---|---|
+| A printed day against the profile of a complete year without noise | 1.1 to 3.9, 17 | 1.2 to 1.6, 7.4 | 0.7 to 2.0, 4.9 |
+| The worst that the missing readings alone add | 0 | 3.2 | under 5 |
+| The daily load of `groups` against the readings of its measured days, without holiday homes | 0.4 to 0.9, 1.9 | 0.4 to 0.9, 1.9 | 0.4 to 0.9, 1.9 |
+| That of holiday homes | 2.1, 4.7 | 1.9, 4.5 | 2.3, 5.5 |
+| That of standard homes, 700 a round | 4.2, 7.5 | 4.7, 8.9 | 4.3, 7.7 |
+
+## Rounding with halved gradients
+
+An upload of 356 to about 365 values has hardly any room for [dither](load-profiles.md#rounding), which needs `--halve-gradients` and 671 to about 720 weights. The mean of 1,500 standard homes then kept a rounding error of up to 0.0014 per value, against 0.0001 with room.
+That equals the default noise of about 14,000 uploads. Two encrypted runs of 2,500 homes with 356 values erred by at most 2.9% on a day, and their hours by 0.9 and 1.1 times the stated noise, so nothing was changed. No larger fleet was run.

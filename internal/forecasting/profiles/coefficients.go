@@ -23,14 +23,15 @@ func (c *coefficients) computeDot(other *coefficients) (sum float64) {
 
 func (c *coefficients) computeNorm() float64 { return math.Sqrt(c.computeDot(c)) }
 
-// computeDailyResponseNorm returns the standard deviation that the weather and the season give a day's kWh.
-func (c *coefficients) computeDailyResponseNorm() float64 {
+// computeDailyResponseNorms returns the standard deviations that the weather with the season, and the weekday, give a day's kWh.
+func (c *coefficients) computeDailyResponseNorms() (weatherNorm, weekdayNorm float64) {
 	var sum vector
 	for hour := range c {
 		sum.addScaled(&c[hour], 1)
 	}
+	weekdayNorm = math.Hypot(sum[weekendIndex], sum[sundayIndex])
 	sum[0], sum[weekendIndex], sum[sundayIndex] = 0, 0, 0
-	return math.Sqrt(sum.computeDot(&sum))
+	return math.Sqrt(sum.computeDot(&sum)), weekdayNorm
 }
 
 func (c *coefficients) addScaled(other *coefficients, factor float64) {

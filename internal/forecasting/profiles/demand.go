@@ -77,7 +77,8 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
 		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
-		historySigmas := min(sigmasPerMissingFraction*g.dayGaps.computeMissingFraction(), maxHistorySigmas)
+		missingFraction, seasonalFraction := g.dayGaps.computeMissingFractions()
+		historySigmas := computeHistorySigmas(missingFraction)
 		outageError := errorPerOmittedFraction * g.dayGaps.computeOmittedFraction()
 		for hour := range regressors {
 			load := regressors[hour].computeDot(&g.profile[hour])
@@ -87,9 +88,15 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 			demand.historyError += homeCount * (historySigmas*samplingSD + math.Abs(rampError) + outageError*math.Abs(load)) // the hours of a day err together
 			demand.Expected[hour], demand.NoiseSD[hour] = homeCount*load, homeCount*math.Sqrt(variance)
 		}
+		// The two errors are not added, because privacy noise inflates both in a small group.
+		demand.historyError = max(demand.historyError, homeCount*computeHistorySigmas(seasonalFraction)*g.weekdayError)
 		demands = append(demands, demand)
 	}
 	return demands, nil
+}
+
+func computeHistorySigmas(missingFraction float64) float64 {
+	return min(sigmasPerMissingFraction*missingFraction, maxHistorySigmas)
 }
 
 // CheckHistoryErrors returns an error if the days that a group's homes lack can move its demand by more than
@@ -204,13 +211,15 @@ func ScaleToTotal(loads []float64, totalKWh float64) {
 	}
 }
 
-// computeMissingFraction returns the part of a year that the mean home has not measured, including the days outside a shorter period.
-func (g dayGaps) computeMissingFraction() float64 {
-	var dayCount float64
+// computeMissingFractions returns the part of a year that the mean home has not measured, including the days outside a shorter period.
+// seasonalFraction omits the share of the homes that every day lacks, which favors no season.
+func (g dayGaps) computeMissingFractions() (missingFraction, seasonalFraction float64) {
+	var dayCount, maxShare float64
 	for index, initialGap := range g.initial {
-		dayCount += (1 - initialGap) * (1 - g.later[index])
+		share := (1 - initialGap) * (1 - g.later[index])
+		dayCount, maxShare = dayCount+share, max(maxShare, share)
 	}
-	return 1 - dayCount/yearDayCount
+	return 1 - dayCount/yearDayCount, 1 - dayCount/(yearDayCount*maxShare)
 }
 
 // computeOmittedFraction returns the part of the period that the mean home's projection omits after its first reading.

@@ -55,6 +55,24 @@ type pool struct {
 
 // NewEstimate pools the rounds of record.
 func NewEstimate(record *measurement.Record) (*Estimate, error) {
+	e, err := poolRounds(record)
+	if err != nil {
+		return nil, err
+	}
+	for index := range e.groups {
+		if g := &e.groups[index]; g.sizeSum > 0 {
+			g.gaps = fitGaps(record.Rounds, index)
+			g.dayGaps = e.basis.listDayGaps(&g.gaps, 0)
+			g.solution, g.rampProfile = e.solveProfile(&g.pool, g.dayGaps), e.solveProfile(&g.pool, e.basis.listDayGaps(&g.gaps, 1)).profile
+		}
+	}
+	e.refusedShare = e.estimateRefusedShare(record.Rounds)
+	return e, nil
+}
+
+// poolRounds returns the profiles and clip norms that homes use in the next round. Each stored round holds deviations from those of the
+// earlier ones, so they are a part of the record's format.
+func poolRounds(record *measurement.Record) (*Estimate, error) {
 	parameters, err := ParseParameters(record)
 	if err = cmp.Or(err, record.Validate()); err != nil {
 		return nil, err
@@ -86,12 +104,6 @@ func NewEstimate(record *measurement.Record) (*Estimate, error) {
 			}
 		}
 	}
-	for index := range e.groups {
-		if g := &e.groups[index]; g.sizeSum > 0 {
-			g.rampProfile = e.solveProfile(&g.pool, e.basis.listDayGaps(&g.gaps, 1)).profile
-		}
-	}
-	e.refusedShare = e.estimateRefusedShare(record.Rounds)
 	return e, nil
 }
 

@@ -41,9 +41,8 @@ type dayGaps struct{ initial, later, omitted []float64 }
 // findSegment returns the segment of an index into b.days.
 func (b *basis) findSegment(dayIndex int) int { return dayIndex * segmentCount / len(b.days) }
 
-// estimateGaps returns the mean gaps of a slot's homes in rounds.
-func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
-	var own, fleet gapSum
+// sumGaps pools the gaps of one slot in rounds, and those of all slots.
+func sumGaps(rounds []measurement.Round, slotIndex int) (own, fleet gapSum) {
 	for _, round := range rounds {
 		for index, slot := range round.Slots {
 			if fleet.addSlot(slot, round.NoiseSigma); index == slotIndex {
@@ -51,6 +50,13 @@ func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
 			}
 		}
 	}
+	return own, fleet
+}
+
+// estimateGaps returns the gaps of the profile from which a slot's homes deviate in the next round. Stored records depend on
+// its rule. Results have the more accurate [fitGaps].
+func estimateGaps(rounds []measurement.Round, slotIndex int) (result gaps) {
+	own, fleet := sumGaps(rounds, slotIndex)
 	if own.size == 0 {
 		return result
 	}
@@ -90,11 +96,14 @@ func (s *gapSum) roundGap(segment int) float64 {
 			chiSquare += gap * gap / (sigma * sigma)
 		}
 	}
-	gap, sigma := s.computeMean(segment)
-	switch {
-	case chiSquare < minGapChiSquare:
+	if chiSquare < minGapChiSquare {
 		return 0
-	case min(gap, 1-gap) < fleetGapSigmas*sigma:
+	}
+	return roundWithinNoise(s.computeMean(segment))
+}
+
+func roundWithinNoise(gap, noiseSigma float64) float64 {
+	if min(gap, 1-gap) < fleetGapSigmas*noiseSigma {
 		return math.Round(min(max(gap, 0), 1))
 	}
 	return gap

@@ -37,17 +37,23 @@ func removeDays(home *readings.Hourly, firstIndex, endIndex int) *readings.Hourl
 	return &readings.Hourly{Start: home.Start, KWh: kWh}
 }
 
-// addMeanRound releases the mean of homes in slot 0, with almost no noise.
-func (f *fixture) addMeanRound(homes ...*readings.Hourly) *Estimate {
+// computeMeanUpload returns the mean of what homes upload to slot 0 in the record's next round.
+func (f *fixture) computeMeanUpload(homes []*readings.Hourly) []float32 {
 	fitter, err := newFitter(&f.record)
 	requireNoError(f.t, err)
-	slot, values := measurement.Slot{Size: 1000, Mean: make([]float32, ValueCount)}, make([]float32, ValueCount)
+	mean, values := make([]float32, ValueCount), make([]float32, ValueCount)
 	for _, home := range homes {
 		requireNoError(f.t, fitter.encodeProfile(values, home, 0))
 		for index, value := range values {
-			slot.Mean[index] += value / float32(len(homes))
+			mean[index] += value / float32(len(homes))
 		}
 	}
+	return mean
+}
+
+// addMeanRound releases the mean of homes in slot 0, with almost no noise.
+func (f *fixture) addMeanRound(homes ...*readings.Hourly) *Estimate {
+	slot := measurement.Slot{Size: 1000, Mean: f.computeMeanUpload(homes)}
 	f.record.Rounds = append(f.record.Rounds, measurement.Round{ReceiptCount: 1000, NoiseSigma: 0.01, Slots: []measurement.Slot{slot}})
 	estimate, err := NewEstimate(&f.record)
 	requireNoError(f.t, err)

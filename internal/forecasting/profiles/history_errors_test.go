@@ -122,14 +122,43 @@ func TestRefusalStatesTheErrorOfAllGroupsTogether(t *testing.T) {
 	}
 }
 
-// Holiday homes share residuals that their response to the weather does not predict, and the noise hides their probes.
+// Holiday homes are occupied on more weekends in summer, which neither their response to the weather nor their probes show.
+func TestDaysThatASeasonalWeekendLoadMovesAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, startDayOfYear := range []int{62, 245} {
+		f := newSeasonFixture(t, startDayOfYear)
+		homes := f.generateHomes(synthetic.HolidayHome, 150)
+		expected := f.forecastFromCompleteHistories(homes)
+		exactErrors := f.listDayErrors(f.measureWithGaps([][2]int{{}, {}, {}, {0, 305}}, homes...), expected)
+		for seed := range uint64(5) {
+			if dayCount := f.countMovedDays(f.addPrivacyNoise(seed, 1.5), exactErrors); dayCount > 0 {
+				t.Errorf("seed %d from day %d: %d accepted days have an error above 5%%", seed, startDayOfYear, dayCount)
+			}
+		}
+	}
+}
+
+func TestWeakResponseOfASummerDoesNotCountAsThatOfAYear(t *testing.T) {
+	t.Parallel()
+	f := newSeasonFixture(t, 275)
+	homes := f.generateHomes(synthetic.HeatPump, 20)
+	expected := f.forecastFromCompleteHistories(homes)
+	exactErrors := f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, homes...), expected)
+	for seed := range uint64(8) {
+		if dayCount := f.countMovedDays(f.addPrivacyNoise(seed, 1.5), exactErrors); dayCount > 0 {
+			t.Errorf("seed %d: %d accepted days have an error above 5%%", seed, dayCount)
+		}
+	}
+}
+
+// In winter, batteries hardly respond to the weather, and the noise hides their probes. They then look like a steady load.
 func TestKnownIssueShortHistoriesMoveAnAcceptedDay(t *testing.T) {
 	t.Parallel()
-	f := newSeasonFixture(t, 62)
-	homes := f.generateHomes(synthetic.HolidayHome, 150)
+	f := newSeasonFixture(t, 32)
+	homes := f.generateHomes(synthetic.SolarBattery, 20)
 	expected := f.forecastFromCompleteHistories(homes)
-	exactErrors := f.listDayErrors(f.measureWithGaps([][2]int{{}, {}, {}, {0, 305}}, homes...), expected)
-	if f.countMovedDays(f.addPrivacyNoise(1, 1.5), exactErrors) == 0 {
+	exactErrors := f.listDayErrors(f.measureWithGaps([][2]int{{0, 275}}, homes...), expected)
+	if f.countMovedDays(f.addPrivacyNoise(3, 1.5), exactErrors) == 0 {
 		t.Error("the issue no longer shows: every day with an error above 5% is refused")
 	}
 }

@@ -45,7 +45,7 @@ type fitter struct {
 }
 
 func newFitter(record *measurement.Record) (*fitter, error) {
-	estimate, err := NewEstimate(record)
+	estimate, err := poolRounds(record)
 	return &fitter{estimate, record}, err
 }
 

@@ -12,10 +12,12 @@ const (
 	gapError = 0.05
 	// minResponseNorm, in kWh, avoids a division by zero in a group without load.
 	minResponseNorm = 1e-9
-	// typicalDailyError is the daily error of a complete year, as a fraction of [coefficients.computeDailyResponseNorm].
+	// typicalDailyError is the daily error of a complete year, as a fraction of the weatherNorm of [coefficients.computeDailyResponseNorms].
 	typicalDailyError = 0.025
 	// That norm also counts a response of hiddenResponseSigmas standard deviations of its noise, which shrinkage would have removed.
 	hiddenResponseSigmas = 2
+	// seasonalWeekdayFraction is the part of the response to the weekday that can change with the season. No probe shows a missing season.
+	seasonalWeekdayFraction = 0.35
 )
 
 // posterior is the distribution of one hour's coefficients, given a group's projection.
@@ -45,6 +47,8 @@ type solution struct {
 	scaledProjection coefficients
 	// noiselessPosteriors have only the errors that the homes' days leave, and no privacy noise.
 	posteriors, noiselessPosteriors *[hourCount]posterior
+	// weekdayError is the kWh by which a day's response to the weekday can change with the season.
+	weekdayError float64
 }
 
 func (e *Estimate) solveProfile(pooled *pool, gaps dayGaps) solution {
@@ -65,10 +69,12 @@ func (e *Estimate) solveProfile(pooled *pool, gaps dayGaps) solution {
 	}
 	normSum, relativeGapError := max(responseNorms.ComputeSum(), minResponseNorm), gapError*(1-projector.responseWeight)
 	relativeError := math.Hypot(pooled.estimateDailyError(0)/normSum, relativeGapError)
-	dailyNorm := projection.computeDailyResponseNorm()
+	dailyNorm, weekdayNorm := projection.computeDailyResponseNorms()
+	s.weekdayError = seasonalWeekdayFraction * weekdayNorm
 	hiddenNorm := hiddenResponseSigmas * math.Sqrt(hourCount/pooled.precision) / responseScale
 	yearFraction := math.Pow(projector.responseWeight, 4) * float64(len(e.basis.days)) / yearDayCount // see [design.computeWeights]
-	typicalError := typicalDailyError * math.Hypot(dailyNorm, hiddenNorm) / math.Sqrt(yearFraction)
+	yearNorm := dailyNorm / math.Sqrt(yearFraction)                                                   // the weather of a season varies less than that of a year, but its residuals do not
+	typicalError := typicalDailyError * max(yearNorm, math.Hypot(dailyNorm, hiddenNorm)) / math.Sqrt(yearFraction)
 	noiselessError := math.Hypot(pooled.limitDailyError(typicalError), relativeGapError*dailyNorm) / normSum
 	listVariances := func(hour int, relativeError, noiseVariance float64) *vector {
 		responseError := relativeError * responseNorms[hour]
