@@ -107,13 +107,21 @@ func TestTornDayChangesNoHourOfAnotherDay(t *testing.T) {
 
 func TestTornTimeOfDayChangesNoOtherHour(t *testing.T) {
 	t.Parallel()
-	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format("15:04,2006-01-02") + ",1\n" })
-	f := newHomeFixture(t)
-	f.Readings.IntervalMinutes = 60
-	f.selectZone("America/Phoenix")
-	f.replaceRows("time,date,kwh\n", rows[:9])
-	f.replaceRows(strings.Replace(rows[9][3:], ",1", ",5", 1), rows[10:])
-	f.expectHours(47)
+	// Without leading zeros, the rest of 19:00 has the form of other rows.
+	for _, test := range []struct {
+		hourFormat         string
+		tornHour, tornSize int
+	}{{"%02d", 9, 3}, {"%d", 19, 1}} {
+		rows := listRows(2, time.Hour, func(start time.Time) string {
+			return fmt.Sprintf(test.hourFormat, start.Hour()) + start.Format(":04,2006-01-02") + ",1\n"
+		})
+		f := newHomeFixture(t)
+		f.Readings.IntervalMinutes = 60
+		f.selectZone("America/Phoenix")
+		f.replaceRows("time,date,kwh\n", rows[:test.tornHour])
+		f.replaceRows(strings.Replace(rows[test.tornHour][test.tornSize:], ",1", ",5", 1), rows[test.tornHour+1:])
+		f.expectHours(47)
+	}
 }
 
 func TestHeaderAfterATornValueInTheFirstColumnIsSkipped(t *testing.T) {
