@@ -16,7 +16,7 @@ const (
 	maxLateWeight = 4
 	// An interrupted upload says less about the link's rate, but a very slow link also causes timeouts.
 	lateWeight, interruptedLateWeight = 2, 1
-	// An upload counts as interrupted after minInterruptionTime without an acknowledgment, or after more than
+	// An upload counts as interrupted after minInterruptionTime without an acknowledgment or in retransmission timeouts, or after more than
 	// maxClosingFailureCount failed attempts. The end of the phase alone breaks a connection and refuses a request.
 	minInterruptionTime    = 2 * time.Second
 	maxClosingFailureCount = 3
@@ -29,6 +29,7 @@ const (
 type uploadTiming struct {
 	deadline          time.Time
 	initialSilentTime time.Duration // of the shard's session
+	initialStallTime  time.Duration // likewise
 	failureCount      int
 	wasRefused        bool // a server's fault has delayed the upload, which therefore says nothing about the link
 }
@@ -56,7 +57,8 @@ func (m *Meter) recordLateness(ledger *Ledger, uploadErr error) {
 	if protocol.GetCode(uploadErr) != protocol.Closed || time.Now().After(timing.deadline) || timing.wasRefused || m.view.version != ledger.LastRound {
 		return
 	}
-	if m.shard.GetSilentTime()-timing.initialSilentTime >= minInterruptionTime || timing.failureCount > maxClosingFailureCount {
+	interruptionTime := max(m.shard.GetSilentTime()-timing.initialSilentTime, m.shard.GetStallTime()-timing.initialStallTime)
+	if interruptionTime >= minInterruptionTime || timing.failureCount > maxClosingFailureCount {
 		m.totalLateWeight += interruptedLateWeight
 		m.interruptedWeight += interruptedLateWeight
 	} else {

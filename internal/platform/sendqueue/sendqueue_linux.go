@@ -72,6 +72,12 @@ func MeasureSilence(conn net.Conn) time.Duration {
 	return max(time.Duration(info.Last_ack_recv)*time.Millisecond, time.Nanosecond) // the kernel reports zero for the current jiffy
 }
 
+// MeasureStallTime returns the total time from each retransmission timeout of conn until its recovery. It is zero if conn is no
+// open socket, and before Linux 6.7.
+func MeasureStallTime(conn net.Conn) time.Duration {
+	return time.Duration(readInfo(conn).Total_rto_time) * time.Millisecond
+}
+
 // MeasureRoundTripTime returns the kernel's estimate for conn, or zero if conn is no open socket. The TCP handshake is its first sample.
 func MeasureRoundTripTime(conn net.Conn) time.Duration {
 	return time.Duration(readInfo(conn).Rtt) * time.Microsecond

@@ -38,6 +38,9 @@ func CountUnacknowledgedBytes(net.Conn) int { return 0 }
 // MeasureSilence returns zero.
 func MeasureSilence(net.Conn) time.Duration { return 0 }
 
+// MeasureStallTime returns zero.
+func MeasureStallTime(net.Conn) time.Duration { return 0 }
+
 // MeasureRoundTripTime returns zero.
 func MeasureRoundTripTime(net.Conn) time.Duration { return 0 }
 
