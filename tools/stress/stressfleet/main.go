@@ -52,9 +52,11 @@ var (
 	targetCount      = flag.Int("target-count", 19, "most slow members whose shares a selective dealer corrupts")
 	partIndex        = flag.Int("part-index", 0, "this process runs the meters whose ID is part-index modulo part-count")
 	partCount        = flag.Int("part-count", 1, "number of processes; each meter needs a file descriptor")
+	maxUploadCount   = flag.Int("max-upload-count", 0, "most meters of this process between their encryption and their receipt, each with about 1 MB; 0 is unlimited")
 	leaseDuration    = flag.Duration("sign-lease", 0, "only rewrite the authority's task.bin with this lease")
 
 	computeSlots  = make(chan struct{}, runtime.GOMAXPROCS(0))
+	uploadSlots   chan struct{} // see -max-upload-count
 	seenResources sync.Map
 	tasks         sync.Map // by sequence
 	barrier       requestBarrier
@@ -122,6 +124,7 @@ func signLease(issuer *authority.Authority) {
 
 func main() {
 	flag.Parse()
+	uploadSlots = make(chan struct{}, *maxUploadCount)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	issuer, err := authority.Open(filepath.Join(*clusterDirectory, "authority"))
