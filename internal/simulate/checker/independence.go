@@ -39,6 +39,8 @@ const (
 	featurePathChecksum
 	featureDelay
 	featureDuration
+	// featureNetDelay omits [history.Exchange.QueueWait], which a real meter does not have, and whose jitter can reach seconds.
+	featureNetDelay
 	numericFeatureCount
 
 	maxBodyFeatureCount = 256
@@ -47,7 +49,7 @@ const (
 
 var featureNames = [numericFeatureCount]string{
 	"the attempt count", "the request size", "the response size", "the range offset", "the path",
-	"the delay before the request", "the duration of the request",
+	"the delay before the request", "the duration of the request", "the net delay before the request",
 }
 
 // routeUsage is what a server can observe of one meter's requests to one route in one round.
@@ -70,7 +72,9 @@ func (s *session) addUsage(exchange *history.Exchange, endTime time.Time) {
 	usage.sums[featurePathChecksum] += int64(crc32.ChecksumIEEE([]byte(exchange.Path + exchange.StoredBundle)))
 	usage.sums[featureDuration] += int64(endTime.Sub(exchange.StartTime))
 	if !s.lastEndTime.IsZero() {
-		usage.sums[featureDelay] += int64(exchange.StartTime.Sub(s.lastEndTime))
+		delay := exchange.StartTime.Sub(s.lastEndTime)
+		usage.sums[featureDelay] += int64(delay)
+		usage.sums[featureNetDelay] += int64(delay - exchange.QueueWait)
 	}
 	s.lastEndTime = endTime
 }

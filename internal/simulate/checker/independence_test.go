@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"blindcohort/internal/protocol"
 	"blindcohort/internal/protocol/identity"
@@ -59,6 +60,27 @@ func TestIndependence(t *testing.T) {
 			if finding.EvidenceCount > 0 != test.hasEvidence || finding.ViolationCount > 0 != test.isViolated {
 				t.Errorf("%s, seed %d: evidence %d, violations %q", test.name, seed, finding.EvidenceCount, finding.Examples)
 			}
+		}
+	}
+}
+
+func TestQueueWaitHidesNoTimingLeak(t *testing.T) {
+	for leak, isViolated := range map[time.Duration]bool{0: false, 20 * time.Millisecond: true} {
+		random, part := rand.New(rand.NewPCG(1, 0)), newLoadPart()
+		r := &run{parts: []*loadPart{part}, roundsByID: map[protocol.RoundID]*round{}}
+		for meterID := range identity.MeterID(760) {
+			s := &session{Session: history.Session{GroupIndex: random.IntN(2)}, roundID: r.getRound(1).id, usage: map[protocol.Route]*routeUsage{}}
+			keyTime, wait := time.Unix(1, 0), time.Duration(random.Int64N(int64(4*time.Second)))
+			encryptionTime := time.Duration(random.Int64N(int64(10*time.Millisecond))) + time.Duration(s.GroupIndex)*leak
+			start := keyTime.Add(wait + encryptionTime)
+			s.addUsage(&history.Exchange{Route: protocol.RouteRoundKey, StartTime: keyTime}, keyTime)
+			s.addUsage(&history.Exchange{Route: protocol.RouteCommitment, StartTime: start, QueueWait: wait}, start)
+			part.meters[meterID] = &meter{sessions: []*session{s}}
+		}
+		var finding Finding
+		failOnError(t, checkIndependence(r, &finding))
+		if finding.EvidenceCount == 0 || finding.ViolationCount > 0 != isViolated {
+			t.Errorf("a leak of %v has the evidence %d and the violations %q, expected isViolated to be %t", leak, finding.EvidenceCount, finding.Examples, isViolated)
 		}
 	}
 }

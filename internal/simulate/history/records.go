@@ -118,6 +118,8 @@ type Exchange struct {
 	Request      Body           `json:"request,omitzero"`
 	Status       int            `json:"status,omitempty"` // zero if no response header arrived
 	Response     Body           `json:"response,omitzero"`
+	// QueueWait is what the computations of the meter's upload have taken beyond their CPU time, since the start of its previous exchange.
+	QueueWait time.Duration `json:"queue_wait_ns,omitempty"`
 	// Error is a failure of the transport. The server may or may not have acted on the request.
 	Error string `json:"error,omitempty"`
 	// IsDiscarded means that the response arrived, and the simulator withheld it from the meter.

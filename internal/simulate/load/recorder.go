@@ -52,6 +52,7 @@ func (r *recorder) recordExchange(ctx context.Context, s *session, purpose histo
 		return send(ctx, request)
 	}
 	exchange := history.Exchange{Purpose: purpose, Route: request.Route, Address: request.Address, ResumeOffset: request.ResumeOffset, StartTime: time.Now()}
+	exchange.QueueWait = time.Duration(s.queueWait.Swap(0))
 	response, err := send(ctx, request)
 	endTime := time.Now()
 

@@ -48,6 +48,8 @@ type session struct {
 	awaitsResult  atomic.Bool // from its receipt or the end of its part, until its boot ends
 	sideRequests  sync.WaitGroup
 
+	queueWait atomic.Int64 // see [history.Exchange.QueueWait]
+
 	// Only the goroutine that contributes uses these.
 	earlyRecords []history.Record // of a prefetch
 	idleMeter    *meter.Meter     // has run since before the round, or is nil
@@ -294,9 +296,8 @@ func (s *session) addLoadWait(wait time.Duration) {
 
 // runComputation is the meter's [device.Scheduler].
 func (s *session) runComputation(ctx context.Context, activity device.Activity, work func() error) (err error) {
-	r := s.round
+	r, start := s.round, time.Now()
 	if activity == device.Encrypt && s.releaseReservation == nil && !r.plan.HoldsUploads {
-		start := time.Now()
 		if s.releaseReservation, err = r.uploads.reserve(ctx, func() bool { return s.home.outageCount.Load() > 0 }); err != nil {
 			return err
 		}
@@ -304,6 +305,9 @@ func (s *session) runComputation(ctx context.Context, activity device.Activity, 
 	}
 	queueTime, cpuTime, err := r.scheduler.run(ctx, choosePriority(activity, s.hasTicket.Load()), work)
 	s.addLoadWait(queueTime)
+	if activity == device.VerifyKey || activity == device.Encrypt || activity == device.Prove {
+		s.queueWait.Add(int64(time.Since(start) - cpuTime))
+	}
 	if cpuTime == 0 {
 		return err
 	}
