@@ -42,7 +42,7 @@ At 15%, the packets of the check-ins alone need 100 s. The first two attempts of
 
 | Option | Why not |
 |---|---|
-| The delay by ID before the first packet | It would end the saturation, but a pilot with serial numbers would wait up to 100 s for each new meter |
+| The delay by ID before the first packet | It would end the saturation, but a pilot with serial numbers would wait up to 100 s for each new meter. It was [built later](bugs/new-meters-dialed-at-once.md) |
 | The fleet's size in the credential | It changes a signed format, and does not help the meters that are enrolled |
 | Dropping SYNs in a socket filter during congestion | An attempt would cost one packet, but the replica would look dead, and could not measure the queue |
 | A faster spread for strong servers | Only a later round could know their capacity. At 15,000 a second, three Zen 3 servers were 25 to 33% idle, so a constant of 18,000 would save at most 0.45 s |

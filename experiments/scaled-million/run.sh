@@ -4,7 +4,7 @@
 # Runs a fortieth of a million meters on four cores, with a fortieth of the servers' rates and limits, so that every phase takes its real time.
 # A METER_COUNT of 7500 is a fortieth of scenarios/fleet.toml. In a new network namespace, the traffic between meters and shards passes one
 # queue, in which each packet counts 5,000 bytes more. The default rate is a fortieth of three servers' 120,000 packets or 600 MB a second.
-# It needs root and tc. With WITHOUT_TASK=1 the meters start without a task, and so connect at once. journal/spread-arrivals.md and journal/check-in-recovery.md have the results.
+# It needs root and tc. With WITHOUT_TASK=1 the meters start without a task. journal/spread-arrivals.md and journal/check-in-recovery.md have the results.
 # With SHARED_QUEUE=1 the shard's own traffic passes the queue too. It is not scaled, and needs about 80 Mbit/s more.
 set -eu
 mkdir -p "$1"

@@ -14,6 +14,9 @@ import (
 // After a regional outage the whole fleet starts in the same second. Its connection attempts would fill the servers' network, so
 // that no handshake completes and no meter can even be deferred. The stored task says how many meters there are.
 
+// minDelayByID exempts the first 24,000 IDs, whose burst a shard's network carries within a second.
+const minDelayByID = 2 * time.Second
+
 // InstallTask gives a new meter the encoded task and the directory, as an earlier contact with a server would.
 func (m *Meter) InstallTask(encoded []byte, directory *protocol.Directory) error {
 	if err := m.acceptTask(encoded); err != nil {
@@ -22,29 +25,28 @@ func (m *Meter) InstallTask(encoded []byte, directory *protocol.Directory) error
 	return m.saveDirectory(directory)
 }
 
-// waitForArrivalTime precedes the meter's first connection. Its delay is random, and depends only on the task and the meter's roles.
+// waitForArrivalTime precedes the meter's first connection. Its delay depends only on the task, the meter's roles and its ID.
 func (m *Meter) waitForArrivalTime(ctx context.Context) error {
-	if m.getNewestTask() == nil {
-		m.shard.FirstRetryDelay = computeDelayByID(m.config.Credential.MeterID)
+	if m.ledger.Pending != nil || m.keyHolder.IsActive(m.view.version) { // an open round may be waiting for the meter
+		return ctx.Err()
 	}
-	return client.Sleep(ctx, time.Duration(rand.Float64()*float64(m.computeArrivalSpread())), m.getIdleHandler())
+	delay := computeDelayByID(m.config.Credential.MeterID)
+	if task := m.getNewestTask(); task != nil {
+		delay = time.Duration(rand.Float64() * float64(m.computeArrivalSpread(task)))
+	}
+	return client.Sleep(ctx, delay, m.getIdleHandler())
 }
 
-// computeDelayByID spreads the meters without a task once their first connection attempt has timed out. IDs are unique, so their
-// delays keep a fleet of any size near a shard's arrival rate. The meters of the first second need no delay.
+// computeDelayByID spreads the meters without a task. IDs are unique, so their delays keep a fleet of any size near a shard's arrival rate.
 func computeDelayByID(meterID identity.MeterID) time.Duration {
-	if index := meterID % policy.ShardRosterLimit; index >= policy.ShardArrivalRate {
-		return time.Duration(index) * time.Second / policy.ShardArrivalRate
+	if delay := time.Duration(meterID%policy.ShardRosterLimit) * time.Second / policy.ShardArrivalRate; delay >= minDelayByID {
+		return delay
 	}
 	return 0
 }
 
-// computeArrivalSpread returns zero for a meter that knows no task, or for which an open round may be waiting.
-func (m *Meter) computeArrivalSpread() time.Duration {
-	task, shardCount := m.getNewestTask(), len(m.view.directory.Shards)
-	if task == nil || m.ledger.Pending != nil || m.keyHolder.IsActive(m.view.version) {
-		return 0
-	}
+func (m *Meter) computeArrivalSpread(task *policy.Task) time.Duration {
+	shardCount := len(m.view.directory.Shards)
 	if now := time.Now(); task == m.view.task && task.Policy.IsSampled() {
 		if _, isDue := m.findSampledDraw(now, now.Add(getWakeLeadLimit(&task.Policy))); isDue {
 			return task.Policy.ComputeRosterSpread(shardCount)

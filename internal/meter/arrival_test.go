@@ -80,36 +80,14 @@ func TestMetersThatStartTogetherSpreadTheirFirstConnections(t *testing.T) {
 	}
 }
 
-// No connection attempt is answered.
-func TestMeterWithoutATaskRedialsAfterADelayByItsID(t *testing.T) {
-	for meterID, expected := range map[identity.MeterID]struct{ timeout, meanDelay time.Duration }{
-		11_999:     {4 * time.Second, 20 * time.Millisecond},
-		600_000:    {900 * time.Millisecond, 50 * time.Second},
-		24_120_000: {900 * time.Millisecond, 10 * time.Second},
-	} {
+func TestMeterWithoutATaskDialsAfterADelayByItsID(t *testing.T) {
+	for meterID, expected := range map[identity.MeterID]time.Duration{23_999: 0, 24_000: 2 * time.Second, 600_000: 50 * time.Second, 24_120_000: 10 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			f := startIdleFixture(t, idleOptions{})
 			config := f.config
 			config.Store, config.Credential = new(store.Memory), f.issuer.Enroll(meterID, config.Keys.GetPublicKeys(), false)
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			var times []time.Time // the start and the end of each attempt
-			config.Network.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
-				start := time.Now()
-				<-ctx.Done()
-				if times = append(times, start, time.Now()); len(times) == 4 {
-					cancel()
-				}
-				return nil, ctx.Err()
-			}
-			m, err := meter.New(config)
-			releasedtest.Check(t, err)
-			if _, err = m.Participate(ctx); !errors.Is(err, context.Canceled) {
-				t.Fatalf("the meter has ended with %v, expected a cancellation", err)
-			}
-			timeout, delay, nextTimeout := times[1].Sub(times[0]), times[2].Sub(times[1]), times[3].Sub(times[2])
-			if timeout != expected.timeout || delay < expected.meanDelay/2 || delay > expected.meanDelay*3/2 || nextTimeout != 8*time.Second {
-				t.Errorf("meter %d dials for %v, waits %v and dials for %v, expected %+v and 8 s", meterID, timeout, delay, nextTimeout, expected)
+			if delay := measureFirstDial(t, config); delay != expected {
+				t.Errorf("meter %d dials after %v, expected %v", meterID, delay, expected)
 			}
 		})
 	}
@@ -144,16 +122,4 @@ func TestLargeFleetAsksTheCoordinatorForAMovedShardWithOneSYN(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Its ID suggests a fleet of a million, but may be a serial number in a pilot.
-func TestKnownIssueMeterWithoutATaskDialsAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startIdleFixture(t, idleOptions{})
-		config := f.config
-		config.Store, config.Credential = new(store.Memory), f.issuer.Enroll(999_999, config.Keys.GetPublicKeys(), false)
-		if delay := measureFirstDial(t, config); delay != 0 {
-			t.Errorf("the meter dials after %v, expected at once; remove the issue from docs/known-issues.md", delay)
-		}
-	})
 }

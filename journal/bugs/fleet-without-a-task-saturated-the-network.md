@@ -11,3 +11,5 @@
 **Test.** `TestMeterWithoutATaskRedialsAfterADelayByItsID`. In the model, the queue is now full for 20 s, and check-in takes 130 s with the whole roster.
 
 **Cost.** A new meter with an ID of 12,000 or more waits up to 150 s once, if its first replica is silent or its round trip exceeds 0.9 s.
+
+[A delay before the first packet](new-meters-dialed-at-once.md) has since replaced this fix and its test.
