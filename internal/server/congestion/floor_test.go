@@ -178,3 +178,16 @@ func TestKnownIssueBottleneckOfTheMetersLimitsNoDownload(t *testing.T) {
 		}
 	})
 }
+
+// This test passes only while its bug shows. The minimum rate is 10 Mbit/s whatever the probes report, so the log finds no room on such a link.
+func TestKnownIssueDownloadsLeaveNoRoomOnALinkOfTheMinimumRate(t *testing.T) {
+	for mbitRate, staysFull := range map[float64]bool{10: true, 40: false} {
+		synctest.Test(t, func(t *testing.T) {
+			link := newModelLink(fleets["2 Mbit/s"], mbitRate*1e6/8/modelUploadSize)
+			link.isOutbound = true
+			if link.runUploads(t, time.Minute); link.fullTime > 20*time.Second != staysFull {
+				t.Errorf("a link of %v Mbit/s has been full for the last %v, expected staysFull to be %t", mbitRate, link.fullTime, staysFull)
+			}
+		})
+	}
+}
