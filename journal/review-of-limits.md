@@ -87,6 +87,17 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | A change of zone at the upgrade | The same zone | Setting aside the hours outside 2025 for every meter discards right histories |
 | A rotation that splits an hour of sparse registers | One that has removed an unread row | Keeping the old file open helps neither after a restart nor after a truncation |
 
+## Four cases of the readers
+
+A third model reproduced each of these on the real meter, with a control. The erasure with an earlier clock ran in a small program that passes the time to the command's function.
+
+| Case | Argument | State |
+|---|---|---|
+| A torn first value joins the next row, so `1` and `0.540` count as 10.54 kWh | The file equals one with that value. Voiding the row after each gap fails if the logger restarts within its interval or resends the torn row, since there is no gap. The count of digits is a heuristic | Limit |
+| [Unordered rows of the repeated hour](bugs/resent-row-of-the-repeated-hour.md) | A late row with the other pass's value equals a lost row beside a resend, but a missing hour is wrong in neither case | Open. The reader would have to list the orders that explain the rows, and void the hours in which they differ. It decides row by row |
+| An erasure removes a header with titles | The titles may name the customer. Without them, rows under a title that states UTC or gas would be misread. An error is the safe result, and the rows stay in the file | Open. The stored header needs fields for what its titles state, which is a new format |
+| The clock is set back while rows are in the spooler's backlog | The spooler compares wall-clock times, because its reader must not access the disk. Rows survive if they arrived after the time that the erasure records, and all do if that time is still ahead at their write. The worker ignores those whose timestamps precede it. Dropping the backlog at each new erasure would lose later rows | Open. The erasure's record needs a boot ID and a monotonic time, which is a new format |
+
 ## A link that slows down after the charge
 
 The developer of [the turns' deadline](deadline-of-turns.md) wrote this argument. The second review accepts it for the last packet, and so lists the row as an open bug.

@@ -78,6 +78,12 @@ func TestKnownIssueUndetectableTruncatedValueCounts(t *testing.T) {
 	checkValueAmongPadded(t, "kwh", "1.4%02d", "1.4", 1.4)
 }
 
+// The right result is 0.5 kWh, because the logger was restarted after the first digit of a row. The file equals one whose value is 10.5.
+func TestKnownIssueTornFirstValueJoinsTheNextRow(t *testing.T) {
+	text := "kwh,timestamp\n0.5,2024-01-01T00:00Z\n0.5,2024-01-01T01:00Z\n" + "1" + "0.5,2024-01-01T02:00Z\n0.5,2024-01-01T03:00Z\n"
+	checkHour(t, readText(t, text, Options{}), 2, 10.5)
+}
+
 // The right result is 6 kWh and no missing hour. The file equals one that lost three rows.
 func TestKnownIssueUnstatedLongerIntervalIsAGap(t *testing.T) {
 	file := readText(t, formatLongerInterval("time", func(start, _ time.Time) string { return start.Format(time.RFC3339) }), Options{})

@@ -62,7 +62,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 	// An export may write the end of an interval on the clock of its start: 02:00 in spring, 03:00 in autumn.
 	mayBeEnd := c.Timestamps == IntervalEnd || c.Values == Cumulative
 	samples = c.removeResentRows(samples)
-	repeated := repeatedHour{occurrenceCounts: map[int64]int{}, secondPassValues: map[int64]float64{}}
+	repeated := repeatedHour{occurrenceCounts: map[int64]int{}, values: map[passTime]float64{}}
 	converted := samples[:0]
 	var skippedErr error
 	for index, s := range samples {
@@ -89,7 +89,7 @@ func (c *collector) convertToUTC(samples []sample) ([]sample, error) {
 		case earliest != latest && repeated.isCopy(samples[index:], index):
 			earliest, repeated.lastIndex = converted[len(converted)-1].minute, index
 		case earliest != latest:
-			if repeated.isSecondPass(samples[index:], index) {
+			if repeated.isSecondPass(samples[index:], index, c.maySwapPasses(s)) {
 				earliest = latest
 			}
 		case mayBeEnd && repeated.mayEndFirstPass(s):
@@ -119,6 +119,12 @@ func (c *collector) maySkipRow(samples []sample) bool {
 	return c.isGrowing && (len(samples) == 1 || samples[1].minute <= samples[0].minute+60)
 }
 
+// maySwapPasses reports whether the wall-clock sample s has an interval that lies inside the repeated hour in either pass.
+func (c *collector) maySwapPasses(s sample) bool {
+	earliest, latest, _ := c.zone.findInstants(s.minute - maxJitterSeconds/60 - 1)
+	return c.Values != Cumulative && (c.Timestamps != IntervalEnd || earliest < latest)
+}
+
 // isBeforeTransition reports whether samples[0] was rounded up to the minute at which the clocks change,
 // and so has the offset from before it. converted holds the earlier samples, in UTC.
 func (z *zoneCache) isBeforeTransition(converted, samples []sample) bool {
@@ -137,9 +143,8 @@ func (z *zoneCache) isBeforeTransition(converted, samples []sample) bool {
 
 // repeatedHour tells the two passes of a repeated hour apart by the order of the rows.
 type repeatedHour struct {
-	occurrenceCounts map[int64]int // by the second on the clock
-	// secondPassValues has the times that have first occurred in the second pass.
-	secondPassValues map[int64]float64
+	occurrenceCounts map[int64]int        // by the second on the clock
+	values           map[passTime]float64 // of the latest rows
 	hasSecondPass    bool
 	// last is the previous sample in a repeated hour, and hasRestarted says that it was in the second pass
 	// because the time had gone back.
@@ -150,8 +155,14 @@ type repeatedHour struct {
 	previousMinute, lastStep int32
 }
 
-// isSecondPass decides for samples[0], which has index.
-func (r *repeatedHour) isSecondPass(samples []sample, index int) bool {
+// passTime is a second on the clock in one pass of a repeated hour.
+type passTime struct {
+	second       int64
+	isSecondPass bool
+}
+
+// isSecondPass decides for samples[0], which has index. maySwap says that no hour changes if the two rows of its time swap their passes.
+func (r *repeatedHour) isSecondPass(samples []sample, index int, maySwap bool) bool {
 	s := samples[0]
 	// With gaps or jitter, a time need not occur twice.
 	step, isConsecutive := s.minute-r.last.minute, index == r.lastIndex+1 && r.last.minute != 0
@@ -160,14 +171,28 @@ func (r *repeatedHour) isSecondPass(samples []sample, index int) bool {
 	followsSecondPass := r.occurrenceCounts[r.last.getSecond()] == 2 && step > 0 && !occursAgain(samples)
 	r.hasRestarted = isConsecutive && step > -60 && step < 60 && (r.hasRestarted || step < -20 || isHourlyRepeat || followsSecondPass)
 	r.last, r.lastIndex = s, index
-	r.occurrenceCounts[s.getSecond()]++
-	isSecond := r.hasRestarted || r.occurrenceCounts[s.getSecond()]%2 == 0
-	if value, isTaken := r.secondPassValues[s.getSecond()]; isTaken && !r.hasRestarted && r.occurrenceCounts[s.getSecond()] == 2 && !s.isMissing() && s.value != value {
-		isSecond = false // The row is the late one of the first pass.
-	} else if isSecond && r.occurrenceCounts[s.getSecond()] == 1 {
-		r.secondPassValues[s.getSecond()] = s.value
-	}
+	isSecond := r.recordOccurrence(samples, maySwap)
 	r.hasSecondPass = r.hasSecondPass || isSecond
+	return isSecond
+}
+
+// recordOccurrence counts samples[0] and returns its pass. A late or resent row does not replace that of the other pass.
+func (r *repeatedHour) recordOccurrence(samples []sample, maySwap bool) (isSecond bool) {
+	s := samples[0]
+	r.occurrenceCounts[s.getSecond()]++
+	count := r.occurrenceCounts[s.getSecond()]
+	isSecond = r.hasRestarted || count%2 == 0
+	value, isTaken := r.values[passTime{s.getSecond(), isSecond}]
+	otherValue, isOtherTaken := r.values[passTime{s.getSecond(), !isSecond}]
+	switch {
+	case !isTaken || s.isMissing():
+	case count == 2 && s.value != value && (!r.hasRestarted || maySwap): // One of the two rows is the late one of the first pass.
+		isSecond = false
+	case count == 3 && isOtherTaken && (s.value == value || s.value == otherValue && !math.IsNaN(value)) && !occursAgain(samples): // A single row is resent.
+		isSecond = isSecond == (s.value == value)
+		r.occurrenceCounts[s.getSecond()]--
+	}
+	r.values[passTime{s.getSecond(), isSecond}] = s.value
 	return isSecond
 }
 

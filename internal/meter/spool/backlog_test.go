@@ -161,3 +161,15 @@ func TestErasureRemovesOnlyTheEarlierRowsOfTheBacklog(t *testing.T) {
 		})
 	}
 }
+
+// The right result has no row. The clock is set back by a minute between the arrival and the erasure.
+func TestKnownIssueBacklogSurvivesAnErasureWithAnEarlierClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startStalledStream(t, defaultBacklogCapacity)
+		s.writeText(testHeader + row1)
+		time.Sleep(time.Second)
+		s.erasureTime.Store(time.Now().Add(-time.Minute).UnixNano())
+		s.finishStream()
+		expectContent(t, s.directory, testHeader+row1)
+	})
+}

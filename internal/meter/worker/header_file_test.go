@@ -147,6 +147,21 @@ func TestFileWithoutAHeaderIsReadAfterAnErasure(t *testing.T) {
 	}
 }
 
+// The right result is the 24 hours of the last day.
+func TestKnownIssueErasureForgetsAHeaderWithTitles(t *testing.T) {
+	t.Parallel()
+	f, rows := newHomeFixture(t), listRows(3, 15*time.Minute, formatQuarterHour)
+	f.replaceRows("Customer: Occupant\n"+readingsHeader, rows[:96])
+	f.replaceRows("", rows[96:])
+	f.expectHours(72)
+	requireNoError(t, EraseHistory(f.StateDirectory, f.now, midnight.AddDate(0, 0, -1)))
+	if f.replaceRows("", rows[96:]); !strings.Contains(f.report.ReadingsError, "no header row") {
+		t.Errorf("the error is %q, expected the known lack of a header", f.report.ReadingsError)
+	}
+	f.replaceRows(readingsHeader, rows[96:])
+	f.expectHours(24)
+}
+
 func TestErasureRemovesTheStoredHeader(t *testing.T) {
 	t.Parallel()
 	f := newHomeFixture(t)
