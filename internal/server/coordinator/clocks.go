@@ -45,6 +45,22 @@ func newMajorityClock(memberCount int, samples []clockSample, now time.Time) maj
 	return majorityClock{minOffset: minOffsets[len(minOffsets)-quorum], maxOffset: maxOffsets[memberCount-quorum]}
 }
 
+// recordClockSample stores the sample of the poll in peer.status. It discards the other samples if this machine may have been
+// suspended, because its monotonic clock then no longer measures their age, and they would confirm the error of its wall clock.
+// A peer whose wall clock was merely set forward has an uptime that agrees with this machine's monotonic clock.
+func (g *monitoredGroup) recordClockSample(peer *monitoredReplica, sample clockSample) {
+	uptime := time.Duration(peer.status.UptimeSeconds * float64(time.Second))
+	if previous := peer.clock; !previous.reading.IsZero() {
+		maxElapsed := sample.responseTime.Sub(previous.requestTime)
+		if sample.reading.Sub(previous.reading)-maxElapsed > control.MaxClockError && (uptime-peer.uptime-maxElapsed).Abs() > control.MaxClockError {
+			for index := range g.replicas {
+				g.replicas[index].clock = clockSample{}
+			}
+		}
+	}
+	peer.clock, peer.uptime = sample, uptime
+}
+
 // readMajorityClock uses the last sample of each replica, also of one that has failed since.
 func (m *monitor) readMajorityClock(leaderID uint64, now time.Time) majorityClock {
 	m.mutex.Lock()

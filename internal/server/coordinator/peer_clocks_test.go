@@ -35,6 +35,9 @@ func (l votersLog) GetStatus() replica.Status { return replica.Status{ID: 1, Mem
 type clockFailover struct {
 	survivorOffset, failedOffset time.Duration
 	suspensionTime               time.Duration // of member 1, after the failure
+	isLeading                    bool          // during that suspension
+	isOnlyWallClockSet           bool          // member 2's wall clock advances by suspensionTime, and its uptime does not
+	isTermEarlier                bool          // than the failure
 	hasRestarted                 bool          // both survivors, since the current version
 }
 
@@ -51,16 +54,22 @@ func (f clockFailover) observe(t *testing.T) *observations {
 	if f.hasRestarted {
 		firstObservedRound = state.bundle.Version + 1
 	}
-	var hasFailed atomic.Bool
+	var hasFailed, hasResumed atomic.Bool
+	startTime := time.Now()
 	networks, servers := map[string]*nettest.Network{}, map[string]*http.Server{}
 	for _, member := range members {
 		mux, network := http.NewServeMux(), nettest.NewNetwork(0)
 		httpapi.NewRouter(mux)(control.RouteReplica, func(_ context.Context, call *httpapi.Call) error {
 			offset := map[uint64]time.Duration{2: f.survivorOffset, 3: f.failedOffset}[member.ID]
-			if hasFailed.Load() && member.ID == 2 {
-				offset += f.suspensionTime
+			uptime := time.Since(startTime)
+			if hasResumed.Load() && member.ID == 2 {
+				if offset += f.suspensionTime; !f.isOnlyWallClockSet {
+					uptime += f.suspensionTime
+				}
 			}
-			return call.WriteJSON(&control.ReplicaStatus{Group: control.CoordinatorGroup, ID: member.ID, Time: time.Now().Add(offset), FirstObservedRound: firstObservedRound})
+			return call.WriteJSON(&control.ReplicaStatus{
+				Group: control.CoordinatorGroup, ID: member.ID, Time: time.Now().Add(offset), UptimeSeconds: uptime.Seconds(), FirstObservedRound: firstObservedRound,
+			})
 		})
 		server := &http.Server{Handler: mux}
 		networks[member.PeerAddress], servers[member.PeerAddress] = network, server
@@ -84,12 +93,21 @@ func (f clockFailover) observe(t *testing.T) *observations {
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.Run(ctx) })
+	if f.isTermEarlier {
+		d.monitor.trackGroup(ctx, control.CoordinatorGroup, members)
+	}
 	time.Sleep(5*time.Second + clockSampleInterval/2)
 	hasFailed.Store(true)
+	hasResumed.Store(!f.isLeading)
 	_ = servers[members[2].PeerAddress].Close()
 	time.Sleep(time.Minute)
 	d.monitor.trackGroup(ctx, control.CoordinatorGroup, members)
 	time.Sleep(5 * time.Second)
+	if f.isLeading {
+		d.observeCoordinator(state)
+		hasResumed.Store(true)
+		time.Sleep(5 * time.Second)
+	}
 	return d.observeCoordinator(state)
 }
 
@@ -125,6 +143,26 @@ func TestSuspendedReplicaUsesNoEarlierClockSample(t *testing.T) {
 			t.Errorf("the clock is %+v, expected %+v", clock, expected)
 		}
 	})
+}
+
+func TestSuspendedLeaderDiscardsTheSampleOfAFailedReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		failover clockFailover
+		expected majorityClock
+	}{
+		"the leader was suspended":     {clockFailover{suspensionTime: 2 * time.Hour}, majorityClock{maxOffset: 2 * time.Hour}},
+		"the follower was suspended":   {clockFailover{suspensionTime: -2 * time.Hour}, majorityClock{}},
+		"the follower's clock was set": {clockFailover{suspensionTime: 2 * time.Hour, isOnlyWallClockSet: true}, majorityClock{}},
+	} {
+		for _, isTermEarlier := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				test.failover.isLeading, test.failover.isTermEarlier = true, isTermEarlier
+				if clock := test.failover.observe(t).clock; clock != test.expected {
+					t.Errorf("%s, with isTermEarlier %v: the clock is %+v, expected %+v", name, isTermEarlier, clock, test.expected)
+				}
+			})
+		}
+	}
 }
 
 // The leader's poll is the first that member 2 answers after the suspension.
