@@ -81,6 +81,10 @@ func (r *Registry) IsComplete() bool { return r.status == statusComplete }
 // directory records that, and so does [Registry.SaveFingerprint].
 func (r *Registry) AssumeComplete() { r.status = statusComplete }
 
+// AssumeNoLostRevocation lets this registry revoke names. It leaves the directory's status unchanged, because such a revocation is
+// urgent, and must neither wait for the lost enrollments nor confirm them.
+func (r *Registry) AssumeNoLostRevocation() { r.assumesNoLostRevocation = true }
+
 // SaveFingerprint records the directory's status for later registries.
 func (r *Registry) SaveFingerprint() error { return writeFingerprint(r.directory, r.status) }
 

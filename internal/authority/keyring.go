@@ -30,7 +30,8 @@ func (r *Registry) RevokeCertificates(nodeFiles [][]byte, names []string) error 
 		}
 	}
 	if len(names) > 0 {
-		if err := r.checkComplete("a name's revocation could miss the certificates that followed a lost one with a later clock, which only the revocation of their files covers"); err != nil {
+		err := r.checkComplete("a name's revocation could miss the certificates that followed a lost, unpublished one with a later clock")
+		if err != nil && !r.assumesNoLostRevocation {
 			return err
 		}
 		// No earlier revocation by any copy of the directory has the next second.

@@ -21,6 +21,8 @@ type Registry struct {
 	directory string
 	lock      io.Closer
 	status    directoryStatus
+	// assumesNoLostRevocation is set by [Registry.AssumeNoLostRevocation].
+	assumesNoLostRevocation bool
 	// originalTasks is the tasks file at the time of opening. It is nil if unreadable, or once another file has changed.
 	originalTasks  []byte
 	originalStatus directoryStatus

@@ -56,7 +56,7 @@ network, never on a server, and back up its directory after every change.`,
 		commands.newRecoverCommand(),
 	)
 	for _, subcommand := range command.Commands() {
-		if slices.Contains([]string{"show", "enroll", "credentials", "task", "revoke-certificate", "rotate-receipt-key"}, subcommand.Name()) {
+		if slices.Contains([]string{"show", "enroll", "credentials", "task", "rotate-receipt-key"}, subcommand.Name()) {
 			subcommand.Flags().BoolVar(&commands.assumesComplete, "assume-complete", false,
 				"confirm that a copied directory lacks no task, enrollment or revocation of another copy")
 		}

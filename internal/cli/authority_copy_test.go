@@ -35,3 +35,15 @@ func TestRestoredAuthoritySignsOnlyAfterItsConfirmation(t *testing.T) {
 	s.expectSuccess("authority credentials -o later-credentials.csv --assume-complete", "Wrote 12 credentials")
 	s.expectSuccess("authority task policy.toml", "Task 3")
 }
+
+func TestUrgentRevocationOfANameDoesNotConfirmACopy(t *testing.T) {
+	s := newSessionWithTask(t)
+	s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+	for _, command := range []string{"lease", "recover authority/task.bin"} {
+		s.expectSuccess("authority " + command + " -d copy")
+		s.expectSuccess("authority revoke-certificate a --assume-complete -d copy", "1 revoked names")
+		for _, command := range []string{"task policy.toml", "credentials -o copy.csv", "revoke-certificate b", "rotate-receipt-key"} {
+			s.expectRefusal("authority "+command+" -d copy", "may be an older copy")
+		}
+	}
+}

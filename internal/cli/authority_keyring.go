@@ -27,6 +27,7 @@ the receipt key, so after a breach continue with docs/recovery.md.`,
   blindcohort authority revoke-certificate old/alice.pem`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	assumesComplete := command.Flags().Bool("assume-complete", false, "revoke names although the directory is a copy; this confirms it for no other command")
 	a.setKeyringAction(command, (*authority.Registry).GetCurrentTask, func(registry *authority.Registry, arguments []string) (string, error) {
 		var nodeFiles [][]byte
 		var names []string
@@ -39,8 +40,14 @@ the receipt key, so after a breach continue with docs/recovery.md.`,
 				nodeFiles = append(nodeFiles, content)
 			}
 		}
-		return fmt.Sprintf("Revoked %s. To put that into effect, run `blindcohort operator task`.", strings.Join(arguments, ", ")),
-			registry.RevokeCertificates(nodeFiles, names)
+		if *assumesComplete {
+			registry.AssumeNoLostRevocation()
+		}
+		err := registry.RevokeCertificates(nodeFiles, names)
+		if errors.Is(err, authority.ErrUnconfirmedCopy) { // not wrapped, because [copyRemedy] would delay the revocation
+			err = errors.New(err.Error() + "; to revoke the names now, add the files of any such certificates, and pass --assume-complete, which applies only to this command")
+		}
+		return fmt.Sprintf("Revoked %s. To put that into effect, run `blindcohort operator task`.", strings.Join(arguments, ", ")), err
 	})
 	return command
 }
