@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -73,6 +74,15 @@ func (p *planner) computeAbsenceHold(sample memberSample, missingCount, rosterSi
 	}
 	absenceTime := age - max(p.uploads.presenceAge, p.clock.ArrivalAge)
 	return min(absenceTime+pollInterval, protocol.MaxRetryGap, maxAbsenceTime-absenceTime)
+}
+
+// computeAbsenceDeadline returns the age at which the hold of [planner.computeAbsenceHold] ends at the latest. Stolen key holders can
+// repeat an absence, so it passes window only until the uploads have stalled for maxAbsenceTime. turnDeadline is 0 without turns.
+func (p *planner) computeAbsenceDeadline(window, turnDeadline time.Duration, rosterSize int) time.Duration {
+	if p.hasQuietPeriodPassed(maxAbsenceTime, rosterSize, true) {
+		return window
+	}
+	return cmp.Or(turnDeadline, p.clock.PhaseAge+protocol.MaxRetryGap)
 }
 
 // describeAbsence returns a suffix for [transition.waitingFor], which is empty while uploads arrive or no absence holds them.

@@ -130,3 +130,54 @@ func TestSingleUploadsDoNotRenewTheQuietPeriodAfterTheWindow(t *testing.T) {
 	})
 	checkUploadsClose(t, next, actual, 300)
 }
+
+// 97% of the roster upload within uploadSeconds. No replica reports the absence of a quarter of the key holders, which starts then.
+func TestAbsentKeyHoldersHoldTheUploadsAfterTheWindow(t *testing.T) {
+	for name, test := range map[string]struct {
+		uploadSeconds, absenceSeconds, expected float64
+		electionSeconds                         []float64
+	}{
+		"they return after the window":       {290, 100, 410, nil},
+		"they leave after the window":        {400, 100, 520, nil},
+		"they return just before its end":    {240, 55, 315, nil},
+		"the leader changes meanwhile":       {290, 100, 410, []float64{330.05}},
+		"they never return":                  {290, math.Inf(1), 410, nil},
+		"no key holder is absent, a control": {290, 0, 304.4, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			next, actual := findCommandWithElections(newStateWithMembers(), test.electionSeconds, func(seconds float64, observed *observations) {
+				observed.shards.receiptCount, observed.members.presentMembers = countArrivals(seconds, test.uploadSeconds, 970), listMembersFrom(0)
+				if seconds >= test.uploadSeconds && seconds < test.uploadSeconds+test.absenceSeconds {
+					observed.members.presentMembers = listMembersFrom(25)
+				}
+			})
+			checkUploadsClose(t, next, actual, test.expected)
+		})
+	}
+}
+
+// A quarter of the key holders poll only in every 30th second, and one of the 3% without an upload sends it every 25 s.
+func TestRepeatedAbsencesDoNotOutlastTheWindowWithoutUploads(t *testing.T) {
+	next, actual := findCommand(newStateWithMembers(), 0, func(seconds float64, observed *observations) {
+		observed.shards.receiptCount, observed.members.presentMembers = countArrivals(seconds, 5, 970)+int(seconds/25), listMembersFrom(25)
+		if int(seconds)%30 == 29 {
+			observed.members.presentMembers = listMembersFrom(0)
+		}
+	})
+	checkUploadsClose(t, next, actual, 300)
+}
+
+// Check-in has taken 50 s, so the deadline is at second 520. The last turn ends at second 500, and a quarter of the key holders leave then.
+func TestAbsentKeyHoldersDoNotExtendTheDeadlineOfTurns(t *testing.T) {
+	s := newStateWithMembers()
+	s.schedule.UploadWindow = 8 * time.Minute
+	next, actual := findCommand(s, 0, func(seconds float64, observed *observations) {
+		turnCount := countArrivals(seconds, 500, 200)
+		observed.roundAge += 50 * time.Second
+		observed.shards = shardTotals{receiptCount: 770 + turnCount, pendingTurnCount: 210 - turnCount}
+		if observed.members.presentMembers = listMembersFrom(0); seconds >= 500 {
+			observed.members.presentMembers = listMembersFrom(25)
+		}
+	})
+	checkUploadsClose(t, next, actual, 520)
+}
