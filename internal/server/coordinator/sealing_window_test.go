@@ -181,3 +181,29 @@ func TestAbsentKeyHoldersDoNotExtendTheDeadlineOfTurns(t *testing.T) {
 	})
 	checkUploadsClose(t, next, actual, 520)
 }
+
+// Half of the roster uploads within uploadSeconds. The window has 300 s, and the round's timeout 3,600 s.
+func TestStalledUploadsStateTheirDeadlineAndRemedy(t *testing.T) {
+	const counts = "meters to upload (500 of at least 700)"
+	const remedy = "; the others are away or their links are too slow, and `blindcohort operator abandon` discards the uploads"
+	for name, test := range map[string]struct {
+		roundTimeout, age time.Duration
+		uploadSeconds     float64
+		expected          string
+	}{
+		"within the window":         {time.Hour, 290 * time.Second, 5, counts},
+		"while uploads arrive":      {time.Hour, 10 * time.Minute, 599, counts},
+		"after the window":          {time.Hour, 10 * time.Minute, 5, counts + ", for at most 50m0s" + remedy},
+		"the share lifetime limits": {3 * time.Hour, 10 * time.Minute, 5, counts + ", for at most 1h50m0s" + remedy},
+	} {
+		s, p, startTime := newPhaseState(protocol.PhaseUpload), new(planner), time.Now()
+		s.schedule.RoundTimeout = test.roundTimeout
+		var next transition
+		for age := time.Duration(0); age <= test.age; age += pollInterval {
+			next = p.chooseTransition(s, &observations{now: startTime.Add(age), roundAge: age, shards: shardTotals{receiptCount: countArrivals(age.Seconds(), test.uploadSeconds, 500)}})
+		}
+		if next.waitingFor != test.expected {
+			t.Errorf("%s: waitingFor is %q, expected %q", name, next.waitingFor, test.expected)
+		}
+	}
+}
