@@ -86,6 +86,7 @@ It ran every known-issue test, and reproduced the learner and the drift. The res
 | Regular corrections without finer rows | An export of longer intervals | Refusing both loses a logger whose interval has changed |
 | A change of zone at the upgrade | The same zone | Setting aside the hours outside 2025 for every meter discards right histories |
 | A rotation that splits an hour of sparse registers | One that has removed an unread row | Keeping the old file open helps neither after a restart nor after a truncation |
+| Many withdrawals after the check-in | Charged meters that are cut off and will return | A meter has no message for its withdrawal, and an earlier end [cut off such meters](bugs/window-ended-the-wait-for-absent-meters.md) |
 
 ## Four cases of the readers
 

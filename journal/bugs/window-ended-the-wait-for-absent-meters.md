@@ -29,6 +29,8 @@ In a further run with the default schedule, 45% of 560 meters were cut off for 3
 
 **Cost.** A round that has lost over 30% of its roster for good is abandoned after an hour, where it was refused after five minutes. `status` names the missing uploads, and `operator abandon` ends the wait.
 An [earlier fix](uplink-outage-outlasted-the-window.md) had rejected that cost, and left the loss of those receipts open. A round whose uploads flow until its window ends, with 25% missing, is sealed after 497 s instead of 309 s in virtual time.
+An independent tester had 400 meters upload throughout the window, except for those that withdrew uncharged. With 25% of those and 5 minutes, the round took 491 s. With 20% and 8 minutes without turns, it took 611 s instead of 489 s.
+A limit of ten minutes would cut off absent meters again, and a meter has no message for its withdrawal.
 A short window no longer shortens the quiet period. In single runs, the round of `thin_churn.toml` that loses 15% took 129 s instead of 51 s, and `silent_dropouts.toml` took 36 s instead of 34 s.
 Rounds that close within the window are unchanged, unless they have stalled below their minimum. The simulator's own timeout is five minutes longer, for the longest quiet period.
 

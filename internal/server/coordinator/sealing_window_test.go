@@ -207,3 +207,13 @@ func TestStalledUploadsStateTheirDeadlineAndRemedy(t *testing.T) {
 		}
 	}
 }
+
+// This test passes only while its issue shows. A fifth of the roster has withdrawn uncharged, and the others upload for 470 s, without turns.
+func TestKnownIssueWithdrawalsAfterSlowUploadsExceedTenMinutes(t *testing.T) {
+	s := newPhaseState(protocol.PhaseUpload)
+	s.schedule.UploadWindow = 8 * time.Minute
+	_, seconds := findCommand(s, 0, func(seconds float64, observed *observations) {
+		observed.shards.receiptCount = countArrivals(seconds, 470, 800)
+	})
+	checkClosingTime(t, seconds, 625)
+}
