@@ -47,9 +47,9 @@ func dropIncomingPackets(t *testing.T, socket *net.TCPConn) (waitForStall func()
 	}
 }
 
+// measureLateWeights returns the weights of two late uploads on a connection from wrapSocket, of which the first meets an outage.
 // The request's Wait stands for the longer timeouts of a distant meter, with which the connection survives the outage.
-func TestUploadWhoseConnectionSurvivesAnOutageCountsAsInterrupted(t *testing.T) {
-	t.Parallel()
+func measureLateWeights(t *testing.T, wrapSocket func(net.Conn) net.Conn) (outageWeight, nextWeight int) {
 	serverTLS, clientTLS := newTestTLS(t)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(int(protocol.Closed)) }))
 	server.Listener = tls.NewListener(server.Listener, serverTLS)
@@ -59,7 +59,7 @@ func TestUploadWhoseConnectionSurvivesAnOutageCountsAsInterrupted(t *testing.T) 
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		socket, _ = conn.(*net.TCPConn)
-		return conn, err
+		return wrapSocket(conn), err
 	}
 	m := &Meter{shard: client.New(client.Options{TLS: clientTLS, Dial: dial}).NewSession([]string{server.Listener.Addr().String()})}
 	defer m.shard.Close()
@@ -73,13 +73,30 @@ func TestUploadWhoseConnectionSurvivesAnOutageCountsAsInterrupted(t *testing.T) 
 	_, _ = m.shard.Send(t.Context(), client.Request{Route: protocol.RouteRecord, Arguments: []any{0}}) // It connects, and is refused.
 	waitForStall, result := dropIncomingPackets(t, socket), make(chan error, 1)
 	go func() { result <- waitForStall() }()
-	weight := measureWeight()
-	if err := <-result; errors.Is(err, errors.ErrUnsupported) {
+	outageWeight = measureWeight()
+	err := <-result
+	if errors.Is(err, errors.ErrUnsupported) {
 		t.Skip("tcpi_total_rto_time needs Linux 6.7")
-	} else if releasedtest.Check(t, err); weight != interruptedLateWeight {
-		t.Errorf("the weight after the outage is %d, expected %d", weight, interruptedLateWeight)
 	}
-	if weight := measureWeight(); weight != lateWeight {
-		t.Errorf("the weight of the next upload is %d, expected %d", weight, lateWeight)
+	releasedtest.Check(t, err)
+	return outageWeight, measureWeight()
+}
+
+func TestUploadWhoseConnectionSurvivesAnOutageCountsAsInterrupted(t *testing.T) {
+	t.Parallel()
+	outageWeight, nextWeight := measureLateWeights(t, func(socket net.Conn) net.Conn { return socket })
+	if outageWeight != interruptedLateWeight {
+		t.Errorf("the weight after the outage is %d, expected %d", outageWeight, interruptedLateWeight)
+	}
+	if nextWeight != lateWeight {
+		t.Errorf("the weight of the next upload is %d, expected %d", nextWeight, lateWeight)
+	}
+}
+
+// A connection that hides its descriptor has no stall time, like a socket before Linux 6.7.
+func TestKnownIssueSurvivedOutageCountsAsASlowLinkOnOlderKernels(t *testing.T) {
+	t.Parallel()
+	if weight, _ := measureLateWeights(t, func(socket net.Conn) net.Conn { return struct{ net.Conn }{socket} }); weight != lateWeight {
+		t.Errorf("the issue no longer shows: the weight after the outage is %d, expected the known %d", weight, lateWeight)
 	}
 }

@@ -18,6 +18,7 @@ Without the outages it had a receipt in every round.
 
 **Cost.** One `getsockopt` per request. A slow link with many timeouts can pay for four uploads instead of two, like one whose requests time out.
 
-**Limit.** Kernels before Linux 6.7 do not report that time, and behave as before.
+**Limit.** Kernels before Linux 6.7 do not report that time, and behave as before. `TestKnownIssueSurvivedOutageCountsAsASlowLinkOnOlderKernels` shows that with a connection that hides its descriptor.
+A fix would poll the socket during every blocked read and write. It was not built, because no such kernel was available to test it.
 
 **Not reproduced.** A stall of 8 s on one connection would count as a slow rate. With outages of 2 to 11 s at round trips of up to 250 ms, the meter stored no rate.
