@@ -11,4 +11,4 @@ If the truncation came before the meter had read the last rows, it removed the l
 
 **Test.** `TestRestOfAnUnreadRowRemovesNoStoredHour` fails without the fix. `TestValueThatATruncationSplitsIsRemovedWithoutARestart` shows that a truncated value is still removed.
 
-**Cost.** None. The flag is not stored, so that the format of `history-tail` stays. If the truncation happens while the meter is stopped, the right hour is still removed.
+**Cost.** None. The flag is not stored, so that the format of `history-tail` stays. A truncation while the meter is stopped [needs other evidence](truncation-during-a-restart-removed-an-hour.md).

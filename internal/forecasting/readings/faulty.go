@@ -59,13 +59,15 @@ func (t *tableReader) getNotation() tableNotation {
 	return tableNotation{t.times.parser.DateOrder, t.numbers, t.times.firstLine != 0, len(t.collector.meters) > 0, len(t.channelDirections) > 0}
 }
 
-// addGrowingRow is like addRow, and records whether row decides a part of the notation.
+// addGrowingRow is like addRow, and records whether row decides a part of the notation, or counts without a line break.
 func (t *tableReader) addGrowingRow(row []string) error {
 	c, notation := t.collector, t.getNotation()
 	if t.rows.Line == c.excludedLine {
 		return errExcludedRow
 	}
+	sampleCount := c.sampleCount
 	err := t.addRow(row)
+	c.hasUnterminatedRow = c.sampleCount > sampleCount && t.rows.IsUnterminated()
 	if c.recordDecidingLine != nil && (notation != t.getNotation() || errors.Is(err, csvfile.ErrMonthFirst)) {
 		c.recordDecidingLine(t.rows.Line)
 	}

@@ -37,8 +37,8 @@ type TailRows struct {
 	channels     []channel
 	lastSecond   int64
 	isCumulative bool
-	// hasOnlyWholeRows means that every row of the load had a line break. It is not stored, and so is false after a restart.
-	hasOnlyWholeRows bool
+	// One of these is true if the load ran in this process. They say whether every row with a value had a line break, and are not stored.
+	hasOnlyWholeRows, hasUnterminatedRow bool
 }
 
 // Code implements [wire.Message].
@@ -70,7 +70,7 @@ func codeSample(c *wire.Codec, s *sample) {
 
 // SelectFrom returns the rows that are not before start.
 func (r TailRows) SelectFrom(start time.Time) TailRows {
-	selected := TailRows{isCumulative: r.isCumulative, hasOnlyWholeRows: r.hasOnlyWholeRows}
+	selected := TailRows{isCumulative: r.isCumulative, hasOnlyWholeRows: r.hasOnlyWholeRows, hasUnterminatedRow: r.hasUnterminatedRow}
 	for _, ch := range r.channels {
 		if ch.samples = ch.samples[ch.countSamplesBefore(start.Unix()):]; len(ch.samples) > 0 {
 			selected.channels, selected.lastSecond = append(selected.channels, ch), r.lastSecond
@@ -107,7 +107,7 @@ func (c *collector) joinTail(m *meter) TailRows {
 	if !isJoinable {
 		return TailRows{}
 	}
-	next := TailRows{lastSecond: rows.end, isCumulative: c.Values == Cumulative, hasOnlyWholeRows: !c.hasUnterminatedRow}
+	next := TailRows{lastSecond: rows.end, isCumulative: c.Values == Cumulative, hasOnlyWholeRows: !c.hasUnterminatedRow, hasUnterminatedRow: c.hasUnterminatedRow}
 	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])

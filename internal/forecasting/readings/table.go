@@ -124,7 +124,6 @@ func (t *tableReader) visitRow(row []string, err error) error {
 		c.addWarning(WarningIncompleteLine, uint32(line), "the last line may be half-written, so it is skipped for now; end it with a line break if it is complete")
 		return nil
 	}
-	c.hasUnterminatedRow = t.rows.IsUnterminated()
 	if line == 1 && c.firstLine.inspectCells(row, t.layout) { // Only a file without a header has a row in that line.
 		c.addWarning(WarningUnreadableRow, 1, "the row is skipped: a truncation of the file has cut off its start")
 		return nil

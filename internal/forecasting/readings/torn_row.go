@@ -47,14 +47,37 @@ func (f *firstLine) inspectCells(row []string, l *layout) (isTorn bool) {
 	} else if oneDigitPattern.MatchString(row[0]) {
 		f.maxDistanceSeconds = minTornDateSeconds
 	}
-	return f.isTorn
+	return f.isTorn || f.startsInsideValue
+}
+
+// mayEndInsideValue reports whether the rest of a value that precedes the sorted samples of m can belong to the last row of r.
+// After a restart, it is unknown whether that row had a line break. The rest then belongs to a later row if one is missing.
+func (r *TailRows) mayEndInsideValue(m *meter) bool {
+	if r.hasOnlyWholeRows || r.hasUnterminatedRow {
+		return r.hasUnterminatedRow
+	}
+	return !slices.ContainsFunc(m.channels, func(ch *channel) bool {
+		earlier := r.findChannel(ch)
+		return earlier != nil && earlier.lacksRowBefore(ch)
+	})
+}
+
+// lacksRowBefore reports whether the step from the last sample of ch to the first of next is over 1.5 times the longest within ch.
+func (ch *channel) lacksRowBefore(next *channel) bool {
+	var longestStep int64
+	for index := 1; index < len(ch.samples); index++ {
+		if step := ch.samples[index].getSecond() - ch.samples[index-1].getSecond(); step <= maxSegmentSeconds { // See [collector.findRowBeforeClockChange].
+			longestStep = max(longestStep, step)
+		}
+	}
+	return longestStep > 0 && len(next.samples) > 0 && 2*(next.samples[0].getSecond()-ch.samples[len(ch.samples)-1].getSecond()) > 3*longestStep
 }
 
 // markTruncatedTailRow makes faults of the previous load's last values if the file may start with the rest of one of them. It returns
 // the local clock hours that depend on those values. The samples of m are sorted, and not yet joined.
 func (c *collector) markTruncatedTailRow(m *meter) (hours []int32) {
 	previous := &c.previousTail.Rows
-	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || previous.hasOnlyWholeRows ||
+	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || !previous.mayEndInsideValue(m) ||
 		previous.lastSecond >= rows.start { // The previous load may have read this file.
 		return nil
 	}

@@ -64,11 +64,56 @@ func TestRestOfAnUnreadRowRemovesNoStoredHour(t *testing.T) {
 		47: strings.Repeat("\n", 4096-len(text)) + text, // The meter skips the start of row 23.
 		44: header + strings.Join(rows[:20], ""),        // The truncation precedes the refresh that would read rows 20 to 22.
 	} {
-		f := newHomeFixture(t)
-		f.replaceRows(firstContent, nil)
-		f.replaceRows("00\n", rows[24:])
-		f.expectHours(expectedCount)
+		for _, isRestarted := range []bool{false, true} {
+			f := newHomeFixture(t)
+			if f.replaceRows(firstContent, nil); isRestarted {
+				f.restartWorker()
+			}
+			f.replaceRows("00\n", rows[24:])
+			f.expectHours(expectedCount)
+		}
 	}
+}
+
+func TestRestOfOneChannelsRowRemovesNoStoredHourAfterARestart(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string {
+		return start.Format(time.RFC3339) + ",import,1500\n" + start.Format(time.RFC3339) + ",export,500\n"
+	})
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,channel,wh\n", rows[:23])
+	f.restartWorker()
+	f.replaceRows(rows[23][strings.IndexByte(rows[23], '\n')-2:], rows[24:])
+	f.expectHours(47)
+}
+
+func TestRestOfARowWithTooFewDecimalsRemovesNoStoredHour(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1.000\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,kwh\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "00\n"), nil)
+	f.expectHours(23)
+	f.replaceRows("00\n", rows[24:])
+	f.expectHours(47)
+}
+
+func TestValueThatATruncationSplitsIsRemovedBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,wh\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "00\n"), nil)
+	f.replaceRows("00\n", rows[26:])
+	f.expectHours(45)
+}
+
+func TestRestOfTheLastValueDoesNotMakeAShortFileUnreadable(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,wh\n", rows[:23])
+	f.replaceRows("00\n", rows[24:35])
+	f.replaceRows("0\n", rows[36:])
+	f.expectHours(46)
 }
 
 func TestValueThatATruncationSplitsIsRemovedWithoutARestart(t *testing.T) {
