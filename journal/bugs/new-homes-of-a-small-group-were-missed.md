@@ -18,3 +18,6 @@ That is now 158 printed days, and up to 18%.
 A gap below the threshold still counts as none: that is about a tenth of the homes with 2,100 uploads, and a sixth with 800. Every printed day was within 1.8 times its stated `noise_sd_kwh` of the profile.
 
 **Test.** `TestNewHomesOfASmallGroupDoNotCountAsComplete` and `TestLongOutagesOfASmallGroupAreRefused` fail without the fix. `TestNoiseRarelyGivesCompleteHistoriesAGap` limits the cost.
+
+A review simulated heat pumps with one round of the default noise, in which a sixth or a quarter had 60 days. Against complete histories with the same noise, printed days moved by up to 10% with 2,100 uploads, and by up to 43% with 800.
+That was at most 0.22 times their `noise_sd_kwh`.

@@ -77,7 +77,7 @@ func (e *Estimate) ForecastDemand(series *weather.Series, holidays calendar.Holi
 			return nil, fmt.Errorf("%w %s: in group %d, %w", ErrNotMeasured, date, slotIndex, err)
 		}
 		demand := Demand{Group: slotIndex, HomeCount: int(math.Round(homeCount))}
-		missingFraction, seasonalFraction := g.dayGaps.computeMissingFractions()
+		missingFraction, seasonalFraction := e.basis.computeMissingFractions(g.dayGaps)
 		historySigmas := computeHistorySigmas(missingFraction)
 		outageError := errorPerOmittedFraction * g.dayGaps.computeOmittedFraction()
 		for hour := range regressors {
@@ -212,14 +212,17 @@ func ScaleToTotal(loads []float64, totalKWh float64) {
 }
 
 // computeMissingFractions returns the part of a year that the mean home has not measured, including the days outside a shorter period.
-// seasonalFraction omits the share of the homes that every day lacks, which favors no season.
-func (g dayGaps) computeMissingFractions() (missingFraction, seasonalFraction float64) {
-	var dayCount, maxShare float64
-	for index, initialGap := range g.initial {
-		share := (1 - initialGap) * (1 - g.later[index])
-		dayCount, maxShare = dayCount+share, max(maxShare, share)
+// seasonalFraction omits the share of the homes that every day lacks, and gaps of the weather within maxSeasonDistance, which favor no season.
+func (b *basis) computeMissingFractions(gaps dayGaps) (missingFraction, seasonalFraction float64) {
+	var dayCount, seasonalDayCount, maxShare float64
+	for index, day := range b.days {
+		share, step := (1-gaps.initial[index])*(1-gaps.later[index]), weather.Date(1)
+		if index+1 < len(b.days) && b.days[index+1].date-day.date <= maxSeasonDistance {
+			step = b.days[index+1].date - day.date
+		}
+		dayCount, seasonalDayCount, maxShare = dayCount+share, seasonalDayCount+share*float64(step), max(maxShare, share)
 	}
-	return 1 - dayCount/yearDayCount, 1 - dayCount/(yearDayCount*maxShare)
+	return 1 - dayCount/yearDayCount, 1 - seasonalDayCount/(yearDayCount*maxShare)
 }
 
 // computeOmittedFraction returns the part of the period that the mean home's projection omits after its first reading.

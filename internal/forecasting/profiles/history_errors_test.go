@@ -2,6 +2,7 @@ package profiles
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -134,6 +135,37 @@ func TestDaysThatASeasonalWeekendLoadMovesAreRefused(t *testing.T) {
 			if dayCount := f.countMovedDays(f.addPrivacyNoise(seed, 1.5), exactErrors); dayCount > 0 {
 				t.Errorf("seed %d from day %d: %d accepted days have an error above 5%%", seed, startDayOfYear, dayCount)
 			}
+		}
+	}
+}
+
+func TestOnlyLongGapsOfTheWeatherRefuseWeekendsOfCompleteHistories(t *testing.T) {
+	t.Parallel()
+	for _, dayStep := range []int{23, 1} {
+		f := newSeasonFixture(t, 10)
+		office := f.newLinearHome(func(*weather.Day, int) float32 { return 0.15 })
+		for index := range office.KWh {
+			if weekday := office.GetDate(index / hourCount).Weekday(); weekday != time.Saturday && weekday != time.Sunday {
+				office.KWh[index] = 1
+			}
+		}
+		temperatures := make([]float32, DefaultDayCount*hourCount)
+		for index := range temperatures {
+			if dayIndex := index / hourCount; dayIndex >= 20 && dayIndex < 20+15*dayStep && dayIndex%dayStep == 0 {
+				temperatures[index] = float32(math.NaN())
+			} else {
+				temperatures[index] = f.fleet.GetWeather().FindDay(weather.ConvertToDate(office.GetDate(dayIndex))).TemperatureC
+			}
+		}
+		f.record.PublicData = weather.NewSeriesFromHourly(office.Start, temperatures, nil).Encode()
+		estimate, refusedCount := f.addMeanRound(office), 0
+		for dayOffset := 100; dayOffset < 107; dayOffset++ {
+			if f.checkDay(estimate, dayOffset) != nil {
+				refusedCount++
+			}
+		}
+		if expectedCount := map[int]int{23: 0, 1: 2}[dayStep]; refusedCount != expectedCount || len(estimate.basis.days) != DefaultDayCount-15 {
+			t.Errorf("dayStep %d: %d days of a week are refused after %d days with weather, expected %d", dayStep, refusedCount, len(estimate.basis.days), expectedCount)
 		}
 	}
 }
