@@ -1,7 +1,7 @@
 # Journal
 
 Each design decision has one file, with its problem, the options and what failed. An entry describes the code of its day, and
-[docs/](../docs) describes today's. A figure below is the one that decided; its entry has the method. [bugs/](bugs) has a note on each fixed bug, and
+[docs/](../docs) describes today's. A figure below is the one that decided; its entry has the method. [bugs/](bugs) has a note on each fixed bug and on attempts at open ones, and
 [experiments/](../experiments) has the code of rejected designs.
 
 A new file in this directory needs a row here. `internal/tests/documentation` checks that.

@@ -130,7 +130,7 @@ above: each had been written for one file and matched others. The rule since the
 | UTF-16 without a byte order mark | Detection | Refused, and `--encoding` accepts it |
 
 Open-Meteo's documentation says that radiation "is averaged over the past hour", and its maintainer confirms that 08:00 is the mean of
-07:00 to 08:00 (open-meteo/open-meteo, issue 959). Field file 22 had been written with the opposite convention, so its radiation was
+07:00 to 08:00. Field file 22 had been written with the opposite convention, so its radiation was
 moved by one row. After the shift the last day, which is tomorrow's forecast, has only 23 hours. Its mean would be 4% high, so the last
 hour repeats the one before.
 

@@ -17,6 +17,9 @@ import (
 // minDelayByID exempts the first 24,000 IDs, whose burst a shard's network carries within a second.
 const minDelayByID = 2 * time.Second
 
+// minReportedDelay is the shortest delay that [Config.OnArrivalDelay] receives.
+const minReportedDelay = 2 * time.Second
+
 // InstallTask gives a new meter the encoded task and the directory, as an earlier contact with a server would.
 func (m *Meter) InstallTask(encoded []byte, directory *protocol.Directory) error {
 	if err := m.acceptTask(encoded); err != nil {
@@ -33,6 +36,9 @@ func (m *Meter) waitForArrivalTime(ctx context.Context) error {
 	delay := computeDelayByID(m.config.Credential.MeterID)
 	if task := m.getNewestTask(); task != nil {
 		delay = time.Duration(rand.Float64() * float64(m.computeArrivalSpread(task)))
+	}
+	if delay >= minReportedDelay && m.config.OnArrivalDelay != nil {
+		m.config.OnArrivalDelay(delay)
 	}
 	return client.Sleep(ctx, delay, m.getIdleHandler())
 }

@@ -89,6 +89,12 @@ func TestMeterWithoutATaskDialsAfterADelayByItsID(t *testing.T) {
 			if delay := measureFirstDial(t, config); delay != expected {
 				t.Errorf("meter %d dials after %v, expected %v", meterID, delay, expected)
 			}
+			m, err := meter.New(config)
+			releasedtest.Check(t, err)
+			releasedtest.Check(t, m.InstallTask(wire.Marshal(f.task), new(protocol.Directory)))
+			if delay, spread := measureFirstDial(t, config), f.task.Policy.ComputeFleetSpread(1); delay > spread {
+				t.Errorf("meter %d with a task dials after %v, expected at most the spread of %v", meterID, delay, spread)
+			}
 		})
 	}
 }

@@ -11,3 +11,5 @@ The wait is kept, because without it a single outage closes the uploads on charg
 **Test.** `TestElectionOfAShardDoesNotRepeatTheInheritedBackoff` and `TestKnownIssueEveryNewLeaderRepeatsTheBackoff`.
 
 **Cost.** None.
+
+**Later.** Keeping the round's clock in replicated state removed the known issue and its test.

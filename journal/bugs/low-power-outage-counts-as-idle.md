@@ -14,3 +14,5 @@ The error is bounded by 0.5 kWh or twice the mean step, and the total is right. 
 ## Test
 
 `TestKnownIssueOutageOfARegisterAtLowPowerCountsAsIdle` in `internal/forecasting/readings`.
+
+**Later.** [Six fixed rules](../six-reader-rules.md) removed the known issue and its test. Those hours are missing, as `TestOutageOfARegisterAtLowPowerIsMissing` shows.

@@ -20,5 +20,5 @@ These are single runs of [the scaled model](../../experiments/scaled-million/run
 
 **Test.** `TestMeterWithoutATaskDialsAfterADelayByItsID`. It replaces the test of the first fix and that of the known issue.
 
-**Cost.** A meter that has never had a task, and whose ID is 24,000 or more, waits up to 100 s at each start. It can miss a round in that time, uncharged. A meter with a stored task is unaffected.
+**Cost.** A meter that has never had a task, and whose ID is 24,000 or more, waits up to 100 s at each start. It can miss a round in that time, uncharged. A meter with a stored task is unaffected. [The log states the delay](new-meter-looked-hung.md).
 IDs that are not consecutive can still coincide modulo 1,200,000, and meters that are started in falling order of their IDs arrive faster than they start.

@@ -9,3 +9,5 @@
 **Test.** `TestKnownIssueOutageOfAllExportTariffsCountsAsZero` shows it.
 
 **Cost.** The bug is open.
+
+**Later.** [Six fixed rules](../six-reader-rules.md) removed the known issue and its test. `readings inspect` refuses such a file, and names the option to pass.

@@ -13,3 +13,5 @@ Its first words state standard time.
 ## Test and cost
 
 `TestKnownIssueUnusualSummerZoneTitleIsRefused`. The file needs `--skip-rows`.
+
+**Later.** [Six fixed rules](../six-reader-rules.md) removed the known issue and its test. The refusal is intended, and `TestUnusualSummerZoneTitleNeedsAnOption` follows its advice.

@@ -160,6 +160,9 @@ func runLocked(ctx context.Context, options *Options) error {
 		OnWait:       d.resolveFailure,
 		OnUploadEnd:  d.recordUpload,
 		IsConfigured: d.isConfigured,
+		OnArrivalDelay: func(delay time.Duration) {
+			options.Logger.Info("delaying the first connection, so that a fleet does not connect at once", "delay", delay.Round(time.Second))
+		},
 	})
 	if err != nil {
 		return err
