@@ -32,8 +32,8 @@ func (r *Registry) RecoverTask(signed *policy.Task, discardsRestrictions bool) (
 		return false, r.recordRecovery()
 	case signed.Policy.BudgetEpoch > previous.policy.BudgetEpoch:
 		return false, fmt.Errorf("the directory has superseded task %d, which would reset every privacy budget, from epoch %d to %d; if the cluster "+
-			"runs that task, sign its policy with `blindcohort authority task` and --reset-privacy-budget, and then repeat this command",
-			signed.Policy.Sequence, previous.policy.BudgetEpoch, signed.Policy.BudgetEpoch)
+			"runs that task, sign its policy with `blindcohort authority task` and --reset-privacy-budget, and then repeat this command%s",
+			signed.Policy.Sequence, previous.policy.BudgetEpoch, signed.Policy.BudgetEpoch, r.describeConfirmation())
 	default:
 		state.policy = new(*previous.policy)
 	}
@@ -95,10 +95,18 @@ func (r *Registry) renumberPolicy(state *taskState, keyring *identity.Keyring, o
 		err = state.checkPopulation(population, enrollments)
 	}
 	if err != nil && !state.policy.IsObsolete() {
-		return fmt.Errorf("%w: %w; sign a policy for all of them with `blindcohort authority task` and --override-lost-tasks, and then repeat this command",
-			ErrPopulationTooLarge, err)
+		return fmt.Errorf("%w: %w; sign a policy for all of them with `blindcohort authority task` and --override-lost-tasks, and then repeat this command%s",
+			ErrPopulationTooLarge, err, r.describeConfirmation())
 	}
 	return nil
+}
+
+// describeConfirmation returns a suffix for a refusal of [Registry.RecoverTask] whose remedy is a new policy. It is empty if [Registry.IsComplete].
+func (r *Registry) describeConfirmation() string {
+	if r.IsComplete() {
+		return ""
+	}
+	return "; the directory is a copy, so signing also needs --assume-complete, and the policy must allow for the meters that the copy lacks: enroll those again after the recovery"
 }
 
 // RecoverKeyring merges the keyring of another copy's trust file into the directory's, and reports whether that changed.

@@ -47,3 +47,33 @@ func TestUrgentRevocationOfANameDoesNotConfirmACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedRecoveryOfACopyNamesTheConfirmation(t *testing.T) {
+	for name, test := range map[string]struct {
+		forkCommands []string
+		remedy       string
+	}{
+		"a later budget epoch": {
+			[]string{"task policy.toml -o other.bin --reset-privacy-budget", "recover fork/task.bin"}, "task policy.toml --reset-privacy-budget",
+		},
+		"an outgrown policy": {
+			[]string{"enroll later.csv -o later-credentials.csv", "lease", "task policy.toml -o other.bin -d fork"}, "task larger.toml --override-lost-tasks --all-meters --add-address a.example:7400",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSessionWithTask(t)
+			s.writeMeters("later.csv", 10, 13000)
+			s.expectSuccess("plan --fleet-size 13000 --online-count 13000 --slot-count 1 --output larger.toml")
+			s.copyAuthority("fork")
+			s.expectSuccess("authority task policy.toml -d fork")
+			for _, command := range test.forkCommands {
+				s.expectSuccess("authority " + command)
+			}
+			s.requireNoError(os.CopyFS("copy", os.DirFS("authority")))
+			s.expectRefusal("authority recover other.bin", "and then repeat this command")
+			s.expectRefusal("authority recover other.bin -d copy", "also needs --assume-complete")
+			s.expectSuccess("authority " + test.remedy + " --assume-complete -d copy")
+			s.expectSuccess("authority recover other.bin -d copy")
+		})
+	}
+}
