@@ -13,6 +13,6 @@ The wall clock alone cannot decide, because a peer whose clock is set forward lo
 
 **Cost.** None. The wait is the known issue `ClockThatPrecedesTheLogBlocksRounds`.
 
-**What remains.** If both survivors are suspended together, no clock shows it. That is two wrong clocks, and lasts until both are corrected. This case is argued from the code.
+**What remains.** If both survivors are suspended together, no clock shows it. That is two wrong clocks. [A later fix](adopted-clock-sample-outlived-a-correction.md) covers the correction of one of them.
 
 **Test.** `TestSuspendedLeaderDiscardsTheSampleOfAFailedReplica`.

@@ -58,7 +58,7 @@ func (g *monitoredGroup) recordClockSample(peer *monitoredReplica, sample clockS
 			}
 		}
 	}
-	peer.clock, peer.uptime = sample, uptime
+	peer.clock, peer.uptime, peer.isClockAdopted = sample, uptime, false
 }
 
 // readMajorityClock uses the last sample of each replica, also of one that has failed since.

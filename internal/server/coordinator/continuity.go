@@ -73,7 +73,7 @@ func (d *driver) observeCoordinator(state *State) *observations {
 		}
 	}
 	if !observed.mayHaveForgottenSteps { // a forgotten version can follow a change of a clock that is later than its sample
-		d.monitor.adoptSamples(&d.peerClocks)
+		d.monitor.adoptSamples(&d.peerClocks, newOwnClockSample(now))
 	}
 	observed.clock = d.monitor.readMajorityClock(d.memberID, now)
 	observed.clock.isUnknown = observed.clock.isUnknown || !isContinuityKnown

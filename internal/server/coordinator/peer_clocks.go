@@ -65,9 +65,9 @@ func (s *Service) samplePeerClock(ctx context.Context, member replica.Member) {
 	}
 }
 
-// adoptSamples gives the monitor the earlier sample of each replica whose polls have all failed in this term. It needs
-// a peer whose clock has not jumped since, because that shows that this machine has not been suspended.
-func (m *monitor) adoptSamples(earlier *peerClocks) {
+// adoptSamples gives the monitor the earlier sample of each replica whose polls have all failed in this term, for as long as neither
+// a peer's clock nor ownClock has jumped since. Such a jump can be the only sign that this machine has been suspended, also together with that peer.
+func (m *monitor) adoptSamples(earlier *peerClocks, ownClock clockSample) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	group := m.groups[control.CoordinatorGroup]
@@ -76,13 +76,22 @@ func (m *monitor) adoptSamples(earlier *peerClocks) {
 	}
 	samples, isConfirmed := earlier.getSamples(), false
 	for index, member := range group.members {
-		if sample, isSampled := samples[member]; isSampled && group.replicas[index].status.Error == "" {
-			isConfirmed = isConfirmed || !group.replicas[index].clock.hasJumpedSince(sample)
+		peer := &group.replicas[index]
+		if peer.isClockAdopted {
+			peer.clock, peer.isClockAdopted = clockSample{}, false
+		}
+		if sample, isSampled := samples[member]; isSampled && !peer.clock.reading.IsZero() {
+			isConfirmed = isConfirmed || !peer.clock.hasJumpedSince(sample)
 		}
 	}
 	for index, member := range group.members {
-		if peer := &group.replicas[index]; isConfirmed && peer.clock.reading.IsZero() && !isUnpolled(peer.status) {
-			peer.clock = samples[member]
+		peer := &group.replicas[index]
+		sample, isSampled := samples[member]
+		if isConfirmed && isSampled && peer.clock.reading.IsZero() && !isUnpolled(peer.status) && !ownClock.hasJumpedSince(newOwnClockSample(sample.responseTime)) {
+			peer.clock, peer.isClockAdopted = sample, true
 		}
 	}
 }
+
+// newOwnClockSample returns the sample of this machine's wall clock that now contains.
+func newOwnClockSample(now time.Time) clockSample { return clockSample{now.Round(0), now, now} }

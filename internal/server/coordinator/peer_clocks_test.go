@@ -157,8 +157,12 @@ func TestSuspendedLeaderDiscardsTheSampleOfAFailedReplica(t *testing.T) {
 		for _, isTermEarlier := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				test.failover.isLeading, test.failover.isTermEarlier = true, isTermEarlier
-				if clock := test.failover.observe(t).clock; clock != test.expected {
-					t.Errorf("%s, with isTermEarlier %v: the clock is %+v, expected %+v", name, isTermEarlier, clock, test.expected)
+				expected := test.expected
+				if offset := test.failover.suspensionTime; !isTermEarlier { // both survivors may have been suspended, so only their clocks count
+					expected = majorityClock{minOffset: min(offset, 0), maxOffset: max(offset, 0)}
+				}
+				if clock := test.failover.observe(t).clock; clock != expected {
+					t.Errorf("%s, with isTermEarlier %v: the clock is %+v, expected %+v", name, isTermEarlier, clock, expected)
 				}
 			})
 		}
@@ -174,7 +178,36 @@ func TestLeaderAdoptsNoSampleBeforeItHasNoticedItsSuspension(t *testing.T) {
 	}
 	replicas := []monitoredReplica{{clock: newClockSample(now, 2*time.Hour)}, {status: control.MemberStatus{Error: "connection refused"}}}
 	m := &monitor{groups: map[string]*monitoredGroup{control.CoordinatorGroup: {members: members, replicas: replicas}}}
-	if m.adoptSamples(&earlier); !replicas[1].clock.reading.IsZero() {
+	if m.adoptSamples(&earlier, newClockSample(now, 0)); !replicas[1].clock.reading.IsZero() {
 		t.Errorf("the failed replica has the sample %+v, expected none", replicas[1].clock)
+	}
+}
+
+// Members 1 and 2 have been suspended together, which no clock shows until one of theirs is corrected.
+func TestCorrectionOfASurvivorsClockDiscardsTheAdoptedSample(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaderStep, followerStep time.Duration
+		isSampleExpected         bool
+	}{
+		"the leader's clock":   {leaderStep: 2 * time.Hour},
+		"the follower's clock": {followerStep: 2 * time.Hour},
+		"no clock, a control":  {isSampleExpected: true},
+	} {
+		members, now := []replica.Member{{ID: 2}, {ID: 3}}, time.Now()
+		var earlier peerClocks
+		for _, member := range members {
+			earlier.addSample(member, newClockSample(now, 0))
+		}
+		replicas := []monitoredReplica{{clock: newClockSample(now, 0)}, {status: control.MemberStatus{Error: "connection refused"}}}
+		m := &monitor{groups: map[string]*monitoredGroup{control.CoordinatorGroup: {members: members, replicas: replicas}}}
+		if m.adoptSamples(&earlier, newClockSample(now, 0)); replicas[1].clock.reading.IsZero() {
+			t.Fatalf("%s: the failed replica has no sample before the correction", name)
+		}
+		now = now.Add(time.Minute)
+		replicas[0].clock = newClockSample(now, test.followerStep)
+		m.adoptSamples(&earlier, newClockSample(now, test.leaderStep))
+		if hasSample := !replicas[1].clock.reading.IsZero(); hasSample != test.isSampleExpected {
+			t.Errorf("%s: hasSample is %v, expected %v", name, hasSample, test.isSampleExpected)
+		}
 	}
 }
