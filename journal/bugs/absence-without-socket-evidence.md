@@ -37,4 +37,4 @@ The sockets' evidence stays, because it also covers a fault between the meters a
 By the binomial distribution, dropouts of 14% reach the threshold in about one round of 45, which then waits 120 s instead of 40. So does a round with ordinary dropouts that loses over a tenth of its key holders for good after their uploads.
 After a long fault, the seal also waits for the key holders' backoff, which was not measured with dropouts. An idle key holder sends a request every 3 s instead of every 30. The upload evidence, which is new since release 39375743, has a further field.
 
-**What remains.** The sample misses an absent quarter with a probability of at most 0.21%. An absence of under 13% has only the quiet period. The sample has [no ineligible meters](absence-of-ineligible-meters.md).
+**What remains.** The sample misses an absent quarter with a probability of at most 0.21%, unless that quarter [checks in late](late-check-ins-have-no-key-holders.md). An absence of under 13% has only the quiet period. The sample has [no ineligible meters](absence-of-ineligible-meters.md).

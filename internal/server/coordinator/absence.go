@@ -10,7 +10,7 @@ import (
 	"blindcohort/internal/protocol"
 )
 
-// This file detects a long absence of many meters, of which few may lack an upload. The key holders are a random sample of the eligible meters, and poll the
+// This file detects a long absence of many meters, of which few may lack an upload. The key holders are a sample of the eligible meters that check in first, and poll the
 // coordinator throughout the uploads. Only a recent request shows that one is present, so no deferral, restart or proxy can hide its absence.
 // The other meters show only at the shards; see [roundState.countUnconnectedMeters].
 // journal/bugs/absence-without-socket-evidence.md has the options and the measurements.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -137,5 +138,21 @@ func TestMissingTicketHoldersComeFromTheLeaderOfTheShard(t *testing.T) {
 	shards := shardTotals{available: []control.GroupStatus{group}}
 	if collector.addCounts(&shards, state, now); !slices.Equal(shards.missingTicketHolderIDs, []identity.MeterID{7}) {
 		t.Errorf("missingTicketHolderIDs is %v, expected the leader's [7]", shards.missingTicketHolderIDs)
+	}
+}
+
+// The first 100 tickets all become key holders, so a quarter that checks in later has none, and its absence holds nothing.
+func TestKnownIssueLateCheckInsHaveNoKeyHolders(t *testing.T) {
+	s, p := newPhaseState(protocol.PhaseCheckIn), &planner{random: rand.New(rand.NewPCG(1, 2))}
+	s.round.memberList = nil
+	tickets := control.Tickets(make([]protocol.Ticket, lattice.CommitteeSize))
+	observed := &observations{shards: shardTotals{ticketCount: len(tickets)}, tickets: []*control.Tickets{&tickets}}
+	next := p.prepareDealers(s, observed, newWait("meters to check in"))
+	if _, isDrawn := next.command.(*fixMembers); !isDrawn {
+		t.Errorf("the command is %T while check-in is open, expected the draw of the members", next.command)
+	}
+	test := absence{meterCount: 25, duration: 100 * time.Second, othersTime: 5 * absenceStart, hasEvidence: true}
+	if lostCount := countLostMeters(t, test); lostCount != test.meterCount {
+		t.Errorf("%d of %d absent meters lack a receipt, expected all", lostCount, test.meterCount)
 	}
 }
