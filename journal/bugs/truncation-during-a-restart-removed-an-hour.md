@@ -20,4 +20,4 @@ A step of over 1.5 times the longest one of the last 65 minutes is such a gap.
 `TestValueThatATruncationSplitsIsRemovedBeforeAnOutage` excludes the third option.
 
 **Cost.** A truncated value stays if it has counted, the meter restarts before it reads the rest, and the readings have an outage directly after it. That is a case of the [limit for truncated numbers](../../docs/known-issues.md#readings-and-weather).
-After a restart, irregular rows, or a single row in the last 65 minutes, may show no gap, and the hour is then still removed.
+Irregular rows may show no gap, so [a later fix](irregular-rows-lost-an-hour-after-a-restart.md) has replaced the rule of 1.5 steps.

@@ -119,7 +119,7 @@ type collector struct {
 	// isChangeLog means that the table has a row for each change of a value.
 	isChangeLog bool
 	firstLine   firstLine
-	// hasUnterminatedRow means that the last line counts although it has no line break.
+	// hasUnterminatedRow means that the last line has a number that counts, and no line break or separator follows its last required cell.
 	hasUnterminatedRow bool
 	// columnSuffixes holds what the value columns append to the names in the channel column.
 	columnSuffixes []string

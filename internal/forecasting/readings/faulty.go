@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -67,7 +68,8 @@ func (t *tableReader) addGrowingRow(row []string) error {
 	}
 	sampleCount := c.sampleCount
 	err := t.addRow(row)
-	c.hasUnterminatedRow = c.sampleCount > sampleCount && t.rows.IsUnterminated()
+	c.hasUnterminatedRow = c.sampleCount > sampleCount && t.rows.IsUnterminated() && len(row) <= t.minCellCount &&
+		slices.ContainsFunc(t.rowValues, func(value float64) bool { return !math.IsNaN(value) })
 	if c.recordDecidingLine != nil && (notation != t.getNotation() || errors.Is(err, csvfile.ErrMonthFirst)) {
 		c.recordDecidingLine(t.rows.Line)
 	}

@@ -37,7 +37,7 @@ type TailRows struct {
 	channels     []channel
 	lastSecond   int64
 	isCumulative bool
-	// One of these is true if the load ran in this process. They say whether every row with a value had a line break, and are not stored.
+	// One of these is true if the load ran in this process. They say whether a separator or line break ended every value, and are not stored.
 	hasOnlyWholeRows, hasUnterminatedRow bool
 }
 

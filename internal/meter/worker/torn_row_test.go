@@ -87,6 +87,92 @@ func TestRestOfOneChannelsRowRemovesNoStoredHourAfterARestart(t *testing.T) {
 	f.expectHours(47)
 }
 
+// splitRegisterRows returns two days of a register of 1 kW with readings at the given minutes of each hour. first ends with the reading that closes the first day.
+func splitRegisterRows(minutes ...int) (first string, later []string) {
+	var rows []string
+	for _, r := range listReadings(midnight.AddDate(0, 0, -2), midnight, time.Minute) {
+		if slices.Contains(minutes, r.Start.Minute()) {
+			rows = append(rows, fmt.Sprintf("%s,%.3f\n", r.Start.Format(time.RFC3339), 1000+r.Start.Sub(midnight).Hours()))
+		}
+	}
+	return "timestamp,kwh\n" + strings.Join(rows[:len(rows)/2+1], ""), rows[len(rows)/2+1:]
+}
+
+func TestRestOfAnIrregularRowRemovesNoStoredHourAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, minutes := range [][]int{{0, 9, 21}, {0, 6, 24, 30}} {
+		first, later := splitRegisterRows(minutes...)
+		f := newHomeFixture(t)
+		f.Readings.Values = readings.Cumulative
+		f.restartWorker()
+		f.replaceRows(first, nil)
+		f.expectHours(24)
+		f.restartWorker()
+		f.replaceRows("50\n", later[1:])
+		f.expectHours(47)
+	}
+}
+
+func TestRestOfARowRemovesNoHourWithoutAStoredStepAfterARestart(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	f := newHomeFixture(t)
+	f.Readings.IntervalMinutes = 60
+	f.restartWorker()
+	f.replaceRows("timestamp,wh\n", append(slices.Clone(rows[:20]), rows[22]))
+	f.expectHours(21)
+	f.restartWorker()
+	f.replaceRows("00\n", rows[24:])
+	f.expectHours(45)
+}
+
+func TestRestOfAnUnusedColumnRemovesNoStoredHour(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000,230\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,wh,voltage\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "30\n"), nil)
+	f.replaceRows("30\n", rows[24:])
+	f.expectHours(48)
+}
+
+func TestValueThatFollowsItsTimestampInTheNextFileRemovesNoStoredHour(t *testing.T) {
+	t.Parallel()
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000\n" })
+	f := newHomeFixture(t)
+	f.replaceRows("timestamp,wh\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "1000\n"), nil)
+	f.expectHours(23)
+	f.replaceRows("1000\n", rows[24:])
+	f.expectHours(47)
+}
+
+// In the first two cases, the hour of row 23 should stay, with 1 kWh. In the third, it should be missing.
+func TestKnownIssueRestOfARowIsMisattributed(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, suffix, truncatedEnd, rest string
+		isRestarted                      bool
+		nextIndex, expectedCount         int
+		expectedExceptions               []float32
+	}{
+		{"the rest of an unread row follows a whole value", "", "\n", "00\n", false, 25, 46, nil},
+		{"the rest of an unused column follows a restart", ",230", "30\n", "30\n", true, 24, 47, nil},
+		{"the rest of a value follows a restart and precedes an outage", "", "00\n", "00\n", true, 26, 46, []float32{0.01}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000" + test.suffix + "\n" })
+			header := "timestamp,wh" + strings.Replace(test.suffix, "230", "voltage", 1) + "\n"
+			f := newHomeFixture(t)
+			f.replaceRows(header+strings.TrimSuffix(strings.Join(rows[:24], ""), test.truncatedEnd), nil)
+			if f.expectStoredHourCount(24); test.isRestarted {
+				f.restartWorker()
+			}
+			f.replaceRows(test.rest, rows[test.nextIndex:])
+			f.expectHours(test.expectedCount, test.expectedExceptions...)
+		})
+	}
+}
+
 func TestRestOfARowWithTooFewDecimalsRemovesNoStoredHour(t *testing.T) {
 	t.Parallel()
 	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1.000\n" })
