@@ -24,10 +24,10 @@ and `TestValueThatFollowsItsTimestampInTheNextFileRemovesNoStoredHour` fail with
 
 **Cost.** After a restart, a truncated value among irregular rows stays, as in 39375743. The two further wrong hours above are interpolated over a lost row, as in 044293f1.
 
-**Still open.** `TestKnownIssueRestOfARowIsMisattributed` shows three cases:
+**What remained.** There were three cases:
 
 - A whole value lacks only its line break, and the rest belongs to a row that the meter never read. Its hours are removed, because a truncated value before an outage looks the same.
 - After a restart, the rest of an unused column removes the hours of its row. So does the rest of a later row if irregular steps match by chance.
 - After a restart, a truncated value stays if an outage follows it.
 
-Storing whether the value was terminated would fix the last two. It was not built, because it needs a new version of `history-tail`.
+[A stored flag](restart-forgot-whether-a-value-was-whole.md) has since fixed the last two, and replaced the rule of 10%.

@@ -37,12 +37,12 @@ type TailRows struct {
 	channels     []channel
 	lastSecond   int64
 	isCumulative bool
-	// One of these is true if the load ran in this process. They say whether a separator or line break ended every value, and are not stored.
-	hasOnlyWholeRows, hasUnterminatedRow bool
+	// hasUnterminatedRow means that no separator or line break ended the last value. It is false in version 1 of the encoding.
+	hasUnterminatedRow bool
 }
 
-// Code implements [wire.Message].
-func (r *TailRows) Code(c *wire.Codec) {
+// CodeFields codes r in version 1 or 2 of the file that has it.
+func (r *TailRows) CodeFields(c *wire.Codec, isVersion1 bool) {
 	wire.Uint64(c, &r.lastSecond)
 	c.Bool(&r.isCumulative)
 	wire.ListFunc(c, &r.channels, func(c *wire.Codec, ch *channel) {
@@ -51,6 +51,9 @@ func (r *TailRows) Code(c *wire.Codec) {
 		wire.ListFunc(c, &ch.samples, codeSample)
 		ch.key = normalizeChannelName(ch.name)
 	})
+	if !isVersion1 {
+		c.Bool(&r.hasUnterminatedRow)
+	}
 }
 
 // codeSample omits intervalMinutes, which is zero in every joinable row.
@@ -70,7 +73,7 @@ func codeSample(c *wire.Codec, s *sample) {
 
 // SelectFrom returns the rows that are not before start.
 func (r TailRows) SelectFrom(start time.Time) TailRows {
-	selected := TailRows{isCumulative: r.isCumulative, hasOnlyWholeRows: r.hasOnlyWholeRows, hasUnterminatedRow: r.hasUnterminatedRow}
+	selected := TailRows{isCumulative: r.isCumulative, hasUnterminatedRow: r.hasUnterminatedRow}
 	for _, ch := range r.channels {
 		if ch.samples = ch.samples[ch.countSamplesBefore(start.Unix()):]; len(ch.samples) > 0 {
 			selected.channels, selected.lastSecond = append(selected.channels, ch), r.lastSecond
@@ -107,7 +110,7 @@ func (c *collector) joinTail(m *meter) TailRows {
 	if !isJoinable {
 		return TailRows{}
 	}
-	next := TailRows{lastSecond: rows.end, isCumulative: c.Values == Cumulative, hasOnlyWholeRows: !c.hasUnterminatedRow, hasUnterminatedRow: c.hasUnterminatedRow}
+	next := TailRows{lastSecond: rows.end, isCumulative: c.Values == Cumulative, hasUnterminatedRow: c.hasUnterminatedRow}
 	if previous := &c.previousTail.Rows; previous.isCumulative == next.isCumulative && rows.start-previous.lastSecond <= maxSegmentSeconds {
 		for _, earlier := range previous.channels {
 			earlier.samples = slices.Clone(earlier.samples[:earlier.countSamplesBefore(rows.start-sameTimeSeconds)])

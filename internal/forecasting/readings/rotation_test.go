@@ -38,7 +38,9 @@ func TestRotatedFileHasNoWrongHourAndVoidsNoRightOne(t *testing.T) {
 					t.Errorf("%+v: a rotation at minute %d voids hour %d", e.exportStyle, minute, hour)
 				}
 			}
-			if tail = (Tail{KnownChannels: home.Tail.KnownChannels}); wire.Unmarshal(wire.Marshal(&home.Tail.Rows), &tail.Rows) != nil {
+			encoded := wire.Marshal(wire.Func(func(c *wire.Codec) { home.Tail.Rows.CodeFields(c, false) }))
+			tail = Tail{KnownChannels: home.Tail.KnownChannels}
+			if wire.Unmarshal(encoded, wire.Func(func(c *wire.Codec) { tail.Rows.CodeFields(c, false) })) != nil {
 				t.Fatalf("%+v: the encoded rows are invalid", e.exportStyle)
 			}
 		}

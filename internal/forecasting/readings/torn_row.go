@@ -50,43 +50,11 @@ func (f *firstLine) inspectCells(row []string, l *layout) (isTorn bool) {
 	return f.isTorn || f.startsInsideValue
 }
 
-// mayEndInsideValue reports whether the rest of a value that precedes the sorted samples of m can belong to the last row of r.
-// After a restart, it is unknown whether that row had a line break. The times must then show that no row lies between the files.
-func (r *TailRows) mayEndInsideValue(m *meter) (isContinued bool) {
-	if r.hasOnlyWholeRows || r.hasUnterminatedRow {
-		return r.hasUnterminatedRow
-	}
-	for _, ch := range m.channels {
-		if earlier := r.findChannel(ch); earlier != nil && len(ch.samples) > 0 {
-			if isContinued = earlier.isOneStepBefore(ch.samples[0].getSecond()); !isContinued {
-				break
-			}
-		}
-	}
-	return isContinued
-}
-
-// isOneStepBefore reports whether the step from the last sample of ch to second is within 10% of the shortest step of ch.
-func (ch *channel) isOneStepBefore(second int64) bool {
-	var steps []int64
-	for index := 1; index < len(ch.samples); index++ {
-		if step := ch.samples[index].getSecond() - ch.samples[index-1].getSecond(); step <= maxSegmentSeconds { // See [collector.findRowBeforeClockChange].
-			steps = append(steps, step)
-		}
-	}
-	if len(steps) == 0 {
-		return false
-	}
-	shortestStep := slices.Min(steps)
-	difference := second - ch.samples[len(ch.samples)-1].getSecond() - shortestStep
-	return 10*max(difference, -difference) <= shortestStep
-}
-
 // markTruncatedTailRow makes faults of the previous load's last values if the file may start with the rest of one of them. It returns
 // the local clock hours that depend on those values. The samples of m are sorted, and not yet joined.
 func (c *collector) markTruncatedTailRow(m *meter) (hours []int32) {
 	previous := &c.previousTail.Rows
-	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || !previous.mayEndInsideValue(m) ||
+	if rows, _ := c.findRowSpan(m); !c.firstLine.startsInsideValue || !previous.hasUnterminatedRow ||
 		previous.lastSecond >= rows.start { // The previous load may have read this file.
 		return nil
 	}

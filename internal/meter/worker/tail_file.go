@@ -19,10 +19,14 @@ type storedTail struct {
 	rows       readings.TailRows
 }
 
+func (*storedTail) MarkVersioned() {}
+
 func (s *storedTail) Code(c *wire.Codec) {
+	var isVersion1 bool
+	c.Version1Or2(&isVersion1)
 	wire.Uint64(c, &s.erasureID)
 	c.String(&s.settingsID)
-	s.rows.Code(c)
+	s.rows.CodeFields(c, isVersion1)
 }
 
 // tailFile writes a [storedTail] only if it has changed.

@@ -128,9 +128,7 @@ func TestRestOfARowRemovesNoHourWithoutAStoredStepAfterARestart(t *testing.T) {
 
 func TestRestOfAnUnusedColumnRemovesNoStoredHour(t *testing.T) {
 	t.Parallel()
-	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000,230\n" })
-	f := newHomeFixture(t)
-	f.replaceRows("timestamp,wh,voltage\n"+strings.TrimSuffix(strings.Join(rows[:24], ""), "30\n"), nil)
+	f, rows := newTruncatedFixture(t, "timestamp,wh,voltage\n", ",1000,230\n", "30\n")
 	f.replaceRows("30\n", rows[24:])
 	f.expectHours(48)
 }
@@ -145,32 +143,37 @@ func TestValueThatFollowsItsTimestampInTheNextFileRemovesNoStoredHour(t *testing
 	f.expectHours(47)
 }
 
-// In the first two cases, the hour of row 23 should stay, with 1 kWh. In the third, it should be missing.
+func TestRestOfAnUnusedColumnRemovesNoStoredHourAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, rows := newTruncatedFixture(t, "timestamp,wh,voltage\n", ",1000,230\n", "30\n")
+	f.restartWorker()
+	f.replaceRows("30\n", rows[24:])
+	f.expectHours(48)
+}
+
+func TestTruncatedValueIsRemovedAfterARestartAndAnOutage(t *testing.T) {
+	t.Parallel()
+	f, rows := newTruncatedFixture(t, "timestamp,wh\n", ",1000\n", "00\n")
+	f.restartWorker()
+	f.replaceRows("00\n", rows[26:])
+	f.expectHours(45)
+}
+
+// The hour of row 23 should stay, because only its line break was missing.
 func TestKnownIssueRestOfARowIsMisattributed(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		name, suffix, truncatedEnd, rest string
-		isRestarted                      bool
-		nextIndex, expectedCount         int
-		expectedExceptions               []float32
-	}{
-		{"the rest of an unread row follows a whole value", "", "\n", "00\n", false, 25, 46, nil},
-		{"the rest of an unused column follows a restart", ",230", "30\n", "30\n", true, 24, 47, nil},
-		{"the rest of a value follows a restart and precedes an outage", "", "00\n", "00\n", true, 26, 46, []float32{0.01}},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + ",1000" + test.suffix + "\n" })
-			header := "timestamp,wh" + strings.Replace(test.suffix, "230", "voltage", 1) + "\n"
-			f := newHomeFixture(t)
-			f.replaceRows(header+strings.TrimSuffix(strings.Join(rows[:24], ""), test.truncatedEnd), nil)
-			if f.expectStoredHourCount(24); test.isRestarted {
-				f.restartWorker()
-			}
-			f.replaceRows(test.rest, rows[test.nextIndex:])
-			f.expectHours(test.expectedCount, test.expectedExceptions...)
-		})
-	}
+	f, rows := newTruncatedFixture(t, "timestamp,wh\n", ",1000\n", "\n")
+	f.replaceRows("00\n", rows[25:])
+	f.expectHours(46)
+}
+
+// newTruncatedFixture returns two days of hourly rows, and a home that has read the first day without its last bytes, truncatedEnd.
+func newTruncatedFixture(t *testing.T, header, rowSuffix, truncatedEnd string) (*homeFixture, []string) {
+	rows := listRows(2, time.Hour, func(start time.Time) string { return start.Format(time.RFC3339) + rowSuffix })
+	f := newHomeFixture(t)
+	f.replaceRows(header+strings.TrimSuffix(strings.Join(rows[:24], ""), truncatedEnd), nil)
+	f.expectStoredHourCount(24)
+	return f, rows
 }
 
 func TestRestOfARowWithTooFewDecimalsRemovesNoStoredHour(t *testing.T) {
