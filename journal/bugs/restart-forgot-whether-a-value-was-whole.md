@@ -39,6 +39,6 @@ If it was also rotated before the restart, the outdated tail had three effects, 
 
 - The hour that the rotation split was missing, as in 044293f1. This case was run by putting the earlier tail back.
 - A truncated value that only `history` had stayed, as in 044293f1.
-- If the outdated tail ended in an unterminated value, and the next file started inside a value, that row's hour was removed although the meter had since read the whole row. 044293f1 kept it.
+- If the outdated tail ended in an unterminated value, and the next file started inside a value, that row's hour was removed although the meter had since read the whole row. 044293f1 kept it. `TestKnownIssueOutdatedTailRemovesAWholeRow` shows it.
 
 **Tests.** The changed tests fail if the flag is not stored or is ignored, and `TestReleasedTailCompletesItsHour` fails if version 1 is read with a flag. None of the tests of split rows and tails fails if version 1 counts as unterminated.

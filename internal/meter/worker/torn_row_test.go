@@ -2,6 +2,8 @@ package worker
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -165,6 +167,24 @@ func TestKnownIssueRestOfARowIsMisattributed(t *testing.T) {
 	f, rows := newTruncatedFixture(t, "timestamp,wh\n", ",1000\n", "\n")
 	f.replaceRows("00\n", rows[25:])
 	f.expectHours(46)
+}
+
+// The hour of row 23 should stay, because the meter has read the whole row. A crash between two writes leaves the earlier tail.
+func TestKnownIssueOutdatedTailRemovesAWholeRow(t *testing.T) {
+	t.Parallel()
+	const header = "timestamp,wh\n"
+	for isOutdated, expectedCount := range map[bool]int{false: 47, true: 46} {
+		f, rows := newTruncatedFixture(t, header, ",1000\n", "00\n")
+		path := filepath.Join(f.StateDirectory, tailName)
+		earlierTail, err := os.ReadFile(path)
+		requireNoError(t, err)
+		if f.replaceRows(header, rows[:30]); isOutdated {
+			requireNoError(t, os.WriteFile(path, earlierTail, 0o600))
+		}
+		f.restartWorker()
+		f.replaceRows("00\n", rows[31:])
+		f.expectHours(expectedCount)
+	}
 }
 
 // newTruncatedFixture returns two days of hourly rows, and a home that has read the first day without its last bytes, truncatedEnd.
