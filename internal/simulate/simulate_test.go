@@ -139,6 +139,28 @@ func TestMetersStartWithoutATask(t *testing.T) {
 	}
 }
 
+// Public bytes would be equal for all key holders, and a search for them could find no leak.
+func TestHistoryHasSecretBytesOfEachKeyShare(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, fleetText)
+	s.checkError(s.startCommand("simulate scenario.toml --history history")())
+	directory, distinctShares := filepath.Join(s.directory, "history"), map[string]bool{}
+	parts, err := history.ListParts(directory)
+	s.checkError(err)
+	for _, part := range parts {
+		s.checkError(history.Read(directory, part, func(record *history.Record) error {
+			if record.Secrets != nil && len(record.Secrets.KeyShare) > 0 {
+				share := record.Secrets.KeyShare
+				distinctShares[string(share[len(share)/2:])] = true // the half that `check` searches for
+			}
+			return nil
+		}))
+	}
+	if len(distinctShares) < 60 {
+		t.Errorf("the history has %d distinct key shares, expected at least the quorum of 60", len(distinctShares))
+	}
+}
+
 func TestSegmentsFetchModelsBeforeALongRound(t *testing.T) {
 	t.Parallel()
 	s := newShell(t, fleetText+`

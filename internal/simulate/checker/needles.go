@@ -44,7 +44,7 @@ func encodeSecret(s secret) map[string][][]byte {
 		"update":           encodeFloats(s.Update),
 		"quantized update": encodeIntegers(s.Quantized),
 		"key holder seed":  encodeBytes(s.KeyHolderSeed),
-		"key share":        encodeBytes(s.KeyShare[len(s.KeyShare)/2:]), // past its header
+		"key share":        encodeBytes(s.KeyShare[len(s.KeyShare)/2:]), // An earlier release recorded a header first.
 	}
 	for _, values := range s.Noised {
 		encodings["noised update"] = append(encodings["noised update"], encodeIntegers(values)...)

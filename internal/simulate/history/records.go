@@ -196,7 +196,7 @@ type Secrets struct {
 	Noised    [][]int32 `json:"noised,omitempty"` // by slot
 
 	KeyHolderSeed []byte `json:"key_holder_seed,omitempty"`
-	KeyShare      []byte `json:"key_share,omitempty"` // a prefix of the stored encoding
+	KeyShare      []byte `json:"key_share,omitempty"` // the end of the stored encoding
 }
 
 // Outcome is the meter's state after the round, once it has asked for any missing receipt.

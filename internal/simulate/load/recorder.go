@@ -24,7 +24,7 @@ import (
 const (
 	smallBodySize      = 1024
 	bodyPrefixSize     = 32
-	keySharePrefixSize = 512
+	keyShareSuffixSize = 512 // A stored share starts with a public commitment.
 	sampleHourCount    = 14 * 24
 )
 
@@ -158,7 +158,7 @@ func (r *recorder) recordKeyMaterial(s *session) {
 	}
 	state, err := keyholder.LoadState(s.disk)
 	if seed, share := state.GetSecrets(); err == nil && len(share) > 0 {
-		r.write(s, history.Record{Secrets: &history.Secrets{KeyHolderSeed: seed[:], KeyShare: share[:min(len(share), keySharePrefixSize)]}})
+		r.write(s, history.Record{Secrets: &history.Secrets{KeyHolderSeed: seed[:], KeyShare: share[max(len(share)-keyShareSuffixSize, 0):]}})
 	}
 }
 
