@@ -14,4 +14,7 @@ those with the runtime, with `x/sys/unix`, and with the evicting function itself
 
 39375743 started with 30.3 to 30.9 MiB. That peak precedes the eviction, and grows with the file `blindcohort`.
 
+**The second failure.** A later CI run, at a load average of about 300, measured 32.02 MiB for that peak. The readers' remaining patterns still allocated 0.6 MB at the start, and those of units, tariffs and headers now compile at their first use too.
+In two alternating series of 50 starts, the median peak fell from 30.7 and 30.6 MiB to 29.6 and 29.7, and the largest from 31.4 to 30.5.
+
 **Test.** `TestMeterStaysWithinMemoryLimit`, unchanged.

@@ -3,11 +3,11 @@ package readings
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // Values of Options.SparseChannels that name no channel.
@@ -17,7 +17,7 @@ const (
 )
 
 // tariffPattern matches a tariff in the words of a channel's name.
-var tariffPattern = regexp.MustCompile(`\b(day|night|dag|tag|nacht|jour|nuit|((off|on|mid) ?)?peak|shoulder|dal|piek|ht|nt|(t|tariff?|tarief|rate) ?\d)\b`)
+var tariffPattern = lazyregexp.Define(`\b(day|night|dag|tag|nacht|jour|nuit|((off|on|mid) ?)?peak|shoulder|dal|piek|ht|nt|(t|tariff?|tarief|rate) ?\d)\b`)
 
 // channelPeriod is a period for which the file lists the channels of a meter.
 type channelPeriod struct {
@@ -98,8 +98,8 @@ func (c *collector) classifyChannels(m *meter) {
 			ch.samples = nil
 		}
 		if ch.groupKey = ch.name; c.Values != Cumulative {
-			name := camelCasePattern.ReplaceAllString(ch.name, "$1 $2")
-			ch.groupKey = fmt.Sprint(ch.isExport, tariffPattern.ReplaceAllString(strings.Join(csvfile.SplitWords(name), " "), "*"))
+			name := camelCasePattern().ReplaceAllString(ch.name, "$1 $2")
+			ch.groupKey = fmt.Sprint(ch.isExport, tariffPattern().ReplaceAllString(strings.Join(csvfile.SplitWords(name), " "), "*"))
 		}
 	}
 	// Export alone is not a home's net import, so the fullest import channel is required even without energy.

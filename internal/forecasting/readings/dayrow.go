@@ -3,20 +3,20 @@ package readings
 import (
 	"cmp"
 	"errors"
-	"regexp"
 	"slices"
 	"strconv"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // intervalNumberPattern matches a number such as 7, 7.0, H7 or "Period 7".
-var intervalNumberPattern = regexp.MustCompile(`^\pL*[ _]?(\d{1,3})(?:[.,]0+)?$`)
+var intervalNumberPattern = lazyregexp.Define(`^\pL*[ _]?(\d{1,3})(?:[.,]0+)?$`)
 
 func parseIntervalNumber(text string) (number int, isValid bool) {
 	number, err := strconv.Atoi(text)
 	if err != nil {
-		if match := intervalNumberPattern.FindStringSubmatch(text); match != nil {
+		if match := intervalNumberPattern().FindStringSubmatch(text); match != nil {
 			number, err = strconv.Atoi(match[1])
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"os"
-	"regexp"
 	"slices"
 	"unicode"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // UpdateHeader returns the [Tail.Header] for the loads after one of path that has ended with loadErr. A rotation that truncates the file
@@ -83,10 +83,10 @@ func lacksHeader(text *csvfile.Text, stored []byte, options *Options) bool {
 }
 
 // firstTokenPattern matches the first word or number of a line, and the character after it.
-var firstTokenPattern = regexp.MustCompile(`^[\pL\d]*.`)
+var firstTokenPattern = lazyregexp.Define(`^[\pL\d]*.`)
 
 // carryPattern matches a first line that starts with a day, month or hour of 9, if the second starts with 10.
-var carryPattern = regexp.MustCompile(`^9\D.*\n10\D`)
+var carryPattern = lazyregexp.Define(`^9\D.*\n10\D`)
 
 // isFirstLineTorn reports whether a truncation has cut off the start of head, as it does to a buffered logger. Its first token, with any
 // digits, then starts no other line, but occurs inside one. The rest of a day, a channel or a meter's ID would pass for another.
@@ -97,9 +97,9 @@ func isFirstLineTorn(head []byte) bool {
 		}
 		return r
 	}, head)
-	token := firstTokenPattern.Find(masked)
+	token := firstTokenPattern().Find(masked)
 	_, others, _ := bytes.Cut(masked, []byte("\n"))
-	return bytes.Contains(others, token) && !bytes.Contains(masked, slices.Concat([]byte("\n"), token)) && !carryPattern.Match(head)
+	return bytes.Contains(others, token) && !bytes.Contains(masked, slices.Concat([]byte("\n"), token)) && !carryPattern().Match(head)
 }
 
 // cutLastLine keeps the line feeds of lines.

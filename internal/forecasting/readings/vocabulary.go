@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"blindcohort/internal/platform/csvfile"
+	"blindcohort/internal/platform/lazyregexp"
 )
 
 // Normalized column names that need no option, in order of preference.
@@ -85,32 +86,32 @@ var (
 	otherUnits  = strings.Fields("kvarh varh kvah vah kvar var kva va v a hz eur usd gbp")
 
 	// unitPatterns is ordered so that "k Wh" is not read as Wh, nor "usage w/ losses, kWh" as W.
-	unitPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)(k[ _]?w[ _]?h)(\PL|$)`),
-		regexp.MustCompile(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
-		regexp.MustCompile(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
+	unitPatterns = []func() *regexp.Regexp{
+		lazyregexp.Define(`(?i)(k[ _]?w[ _]?h)(\PL|$)`),
+		lazyregexp.Define(`(?i)(?:^|\PL)((m[ _]?)?w[ _]?h)(\PL|$)`),
+		lazyregexp.Define(`(?i)(?:^|\PL)((k[ _]?)?w)([^\pL/]|$)`),
 	}
 	// wattHourPattern matches the spellings of Wh, and otherProductPattern those of a power times another time or quantity.
-	wattHourPattern     = regexp.MustCompile(`(?i)w[\p{Zs}\p{Pd}_.*·⋅∙•・×−]*(?:h|hrs?|hours?)(\PL|$)`)
-	otherProductPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL| ?[(\[]h[)\]]|[.-](?:s|sec|min|d)(?:\PL|$))`)
+	wattHourPattern     = lazyregexp.Define(`(?i)w[\p{Zs}\p{Pd}_.*·⋅∙•・×−]*(?:h|hrs?|hours?)(\PL|$)`)
+	otherProductPattern = lazyregexp.Define(`(?i)(?:^|\PL)k?w(?: ?[*·⋅∙•×] ?\pL| ?[(\[]h[)\]]|[.-](?:s|sec|min|d)(?:\PL|$))`)
 	// Beside a word of powerWordPattern, the hour of wattThenHourPattern may be the period of a power, as in "kW Hour Avg".
-	wattThenHourPattern = regexp.MustCompile(`(?i)(?:^|\PL)k?w[\p{Zs}\p{Pd}_]+(?:hr|hour)(?:\PL|$)`)
-	powerWordPattern    = regexp.MustCompile(`(?i)(?:^|\PL)(?:avg|average|mean|max|peak|demand|power|ending|beginning)(?:\PL|$)`)
+	wattThenHourPattern = lazyregexp.Define(`(?i)(?:^|\PL)k?w[\p{Zs}\p{Pd}_]+(?:hr|hour)(?:\PL|$)`)
+	powerWordPattern    = lazyregexp.Define(`(?i)(?:^|\PL)(?:avg|average|mean|max|peak|demand|power|ending|beginning)(?:\PL|$)`)
 	// wattHourPerHourPattern matches Wh/h, which is a mean power. Wh/hh is the energy of half an hour.
-	wattHourPerHourPattern = regexp.MustCompile(`(?i)wh ?/ ?(?:h|hr|hour)(\PL|$)`)
-	pricePattern           = regexp.MustCompile(`(?i)(/|per)[ _]?[km]wh`)
-	camelCasePattern       = regexp.MustCompile(`(\p{Ll})(\p{Lu}\p{Ll})`)
+	wattHourPerHourPattern = lazyregexp.Define(`(?i)wh ?/ ?(?:h|hr|hour)(\PL|$)`)
+	pricePattern           = lazyregexp.Define(`(?i)(/|per)[ _]?[km]wh`)
+	camelCasePattern       = lazyregexp.Define(`(\p{Ll})(\p{Lu}\p{Ll})`)
 	// feedInPattern matches what means export: phrases, the register names 2.8.x, A- and -A, and the stems of
 	// German and Dutch compounds.
-	feedInPattern = regexp.MustCompile(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|([AEP][-−–]|[-−–][AEP])( *[(\[/]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
+	feedInPattern = lazyregexp.Define(`(?i)(^|[ :(])(2\.8\.\d([ *)]|$)|([AEP][-−–]|[-−–][AEP])( *[(\[/]| +k?Wh?\b|\)))|(feed|fed)[- ]in\b|\bto[- ]grid|\pL*(ein(ge)?speis|r(ü|ue?)ck(ge)?(liefer|speis)|berschuss|terug(ge)?lever)\pL*`)
 )
 
 // words holds the words of a name.
 type words []string
 
 func splitWords(name string) words {
-	name = feedInPattern.ReplaceAllString(strings.ReplaceAll(norm.NFC.String(name), "_", " "), " feedin ")
-	return slices.Concat(csvfile.SplitWords(name), csvfile.SplitWords(camelCasePattern.ReplaceAllString(name, "$1 $2")))
+	name = feedInPattern().ReplaceAllString(strings.ReplaceAll(norm.NFC.String(name), "_", " "), " feedin ")
+	return slices.Concat(csvfile.SplitWords(name), csvfile.SplitWords(camelCasePattern().ReplaceAllString(name, "$1 $2")))
 }
 
 func (w words) containsAny(lists ...[]string) bool {
@@ -132,14 +133,14 @@ func namesConsumption(name string) bool {
 		return strings.Trim(word, "0123456789") != "" && !words{strings.Trim(word, "0123456789")}.containsAny(neutralWords, electricityWords, netWords)
 	}
 	return splitWords(name).containsAny(importWords, consumptionWords) || strings.Contains(name, "+") ||
-		!slices.ContainsFunc(csvfile.SplitWords(camelCasePattern.ReplaceAllString(name, "$1 $2")), isUnknown)
+		!slices.ContainsFunc(csvfile.SplitWords(camelCasePattern().ReplaceAllString(name, "$1 $2")), isUnknown)
 }
 
 // namesAttribute reports whether a column is no energy. A word such as "rate" does not say so beside a unit, or if
 // valueWords, the name of a column of energy, has it too.
 func namesAttribute(name string, valueWords words) bool {
 	w := splitWords(name)
-	return pricePattern.MatchString(name) || w.containsAny(propertyWords, reactiveWords) || inferUnit(name).scale == 0 &&
+	return pricePattern().MatchString(name) || w.containsAny(propertyWords, reactiveWords) || inferUnit(name).scale == 0 &&
 		slices.ContainsFunc(w, func(word string) bool {
 			return slices.Contains(attributeWords, word) && !slices.Contains(valueWords, word)
 		})
@@ -148,7 +149,7 @@ func namesAttribute(name string, valueWords words) bool {
 // mayNameExportOrPrice reports whether name has a word of each, but no currency or rate that decides for the price.
 func mayNameExportOrPrice(name string) bool {
 	w := splitWords(name)
-	return w.containsAny(exportWords) && w.containsAny(priceWords) && !w.containsAny(currencyWords) && !pricePattern.MatchString(name) &&
+	return w.containsAny(exportWords) && w.containsAny(priceWords) && !w.containsAny(currencyWords) && !pricePattern().MatchString(name) &&
 		!strings.ContainsFunc(name, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
 }
 
@@ -207,12 +208,12 @@ func mayIncludeChannel(name, other string, isSameDirection bool) bool {
 
 // normalizeUnits replaces the spellings of Wh and W in name.
 func normalizeUnits(name string) string {
-	return wattHourPerHourPattern.ReplaceAllString(wattHourPattern.ReplaceAllString(name, "Wh$1"), "W$1")
+	return wattHourPerHourPattern().ReplaceAllString(wattHourPattern().ReplaceAllString(name, "Wh$1"), "W$1")
 }
 
 // hasAmbiguousUnit reports whether name states an energy or a power, but not which.
 func hasAmbiguousUnit(name string) bool {
-	return wattThenHourPattern.MatchString(name) && powerWordPattern.MatchString(name)
+	return wattThenHourPattern().MatchString(name) && powerWordPattern().MatchString(name)
 }
 
 // inferUnit returns the unit in a column's name. A price per kWh has none.
@@ -220,11 +221,11 @@ func inferUnit(name string) unit {
 	if hasAmbiguousUnit(name) {
 		return unit{}
 	}
-	if name = normalizeUnits(name); pricePattern.MatchString(name) || otherProductPattern.MatchString(name) {
+	if name = normalizeUnits(name); pricePattern().MatchString(name) || otherProductPattern().MatchString(name) {
 		return unit{}
 	}
-	for _, pattern := range unitPatterns {
-		if match := pattern.FindStringSubmatch(name); match != nil {
+	for _, getPattern := range unitPatterns {
+		if match := getPattern().FindStringSubmatch(name); match != nil {
 			u, _ := parseUnit(strings.NewReplacer(" ", "", "_", "").Replace(match[1]))
 			return u
 		}
