@@ -113,6 +113,7 @@ A new file in this directory needs a row here. `internal/tests/documentation` ch
 | [Memory plateau](memory-plateau.md) | Fixed archives that keep no request or log entry | Memory and disk are flat from round 1,000 to 5,000 |
 | [Checking the uplink before the charge](uplink-probe.md) | A turn sends 8 KiB and reads the current deadline first | On real TCP, half of a segment's turns were charged without a receipt |
 | [One deadline for turns](deadline-of-turns.md) | Charged turns have the rest of the ten minutes, and no more | A fixed twelfth cut them off early, and their receipts then extended the round |
+| [The check of every promise](final-check-of-promises.md) | Record rounds of 40,000 meters under silent faults | Every checked promise held |
 | [The long scenarios at full size](full-size-scenarios.md) | They run on one separate machine | Each needs 32 cores for up to an hour |
 | [The field round's tail](field-round-tail.md) | The seal waits for the fullest segment | It costs about 20 s, and saves about 50 receipts |
 | [Narrowband turns](narrowband-turns.md) | Each meter derives its turn from its measured rate | A segment carries 29 of its 67 meters |

@@ -16,6 +16,7 @@ All runs passed their scenario's limits, with exact totals. Runs with † shared
 | `narrowband.toml` † | 24f7cd73 | 26.7%, in 577 s, and two such meters. This commit rotates the turns' positions; two runs cannot tell whether that caused the difference |
 | `field.toml` † | 1ffbaf47; 24f7cd73 | 284; 314 s |
 | `groups.toml` | 044293f1 | The fleet's demand errs by 7.5%, and nobody was charged without a receipt in 54 rounds |
+| `groups.toml` | ee004622 | A purity of 0.909. The fleet's demand errs by 7.3%, and again nobody was charged without a receipt |
 | `narrowband.toml` † | 217c059a | 27.3%, in 575 s, and two such meters |
 | `field.toml` † | 217c059a | 292 s |
 | `uneven.toml` † | 217c059a | 81 s in each round, with 98.8 and 98.7% of the receipts |
