@@ -323,8 +323,14 @@ func TestStatusDiagnosesMissingLeader(t *testing.T) {
 		s.expectSuccess("status --coordinator "+member.PeerListenAddress, "paused")
 		s.waitForPage(member, "/readyz", http.StatusOK, "serving")
 	}
-	s.StopServer(coordinator[0])
-	s.StopServer(coordinator[1])
+	// The leader stops last. A successor's delayed message could otherwise end the survivor's "no leader" for one election timeout.
+	stopOrder := []int{0, 1}
+	if s.getReport().Groups[0].Replicas[0].IsLeader {
+		stopOrder = []int{1, 0}
+	}
+	for _, index := range stopOrder {
+		s.StopServer(coordinator[index])
+	}
 	s.waitForPage(coordinator[2], "/readyz", http.StatusServiceUnavailable, "no leader")
 	s.waitForPage(coordinator[2], "/healthz", http.StatusOK, "ok")
 	s.waitForPage(coordinator[2], "/", http.StatusOK, "no reachable leader")
